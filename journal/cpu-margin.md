@@ -60,17 +60,33 @@ The chain of the problem above, with controls off. Loads are before its scale of
 
 | requests/s | real, on 8 cores | simulated at full size | simulated at a fifth, with `cpu_scale` |
 |--:|---|---|---|
+| 5,500 | recovered | | |
+| 6,600 and 8,500 | collapsed | | |
 | 10,000 and 10,312 | recovered (10,312) | recovered (10,000) | recovered (10,000) |
 | 11,468 | collapsed | | |
 | 12,600 and 12,625 | collapsed | at 0% goodput to its end | collapsed |
 | 17,250, 26,500 and 45,000 | collapsed | | collapsed at 16,000 and 20,000 |
 
-A sweep at a tenth of the size, with one seed, gives a safe load of 6,600 requests/s. Its map is not monotonic: it recovers again near 10,000. The likely reason is that booking nodes get the C2 compiler from 9,230 requests/s on.
-That sweep found no hidden capacity, even at 39 requests/s. Simulated sockets hold an unbounded backlog, which may be why. Real processes were not run there.
+Neither side is monotonic: both collapse at 8,500 and recover near 10,000. The likely reason is that booking nodes get the C2 compiler from 9,230 requests/s on. The real bisection found only the upper boundary.
+
+**A miss.** A sweep at a tenth of the size gives a safe load of 6,600 requests/s, with one seed and with three. Real processes collapsed at that load, in one run on a very busy host, and recovered at 5,500. So the safe load is up to 20% too high.
+In that collapse the booking nodes used 0.87 cores each, about 19 µs for an attempt, where the costs say 13.2 and the margin 16.5. The calibration's large batches and seed 9300058 below show a gap of the same size.
+With `answer` raised by 5.8 µs, the sweep gives 4,950, and is `marginal` up to about 6,100, which fits both real runs. That is fitted to this one chain, and would have outdated the agreement and the stored results, so it is not shipped.
+The repair is a cost that grows with the backlog, and a calibration workload that saturates a booking node.
+
+The first sweep found no hidden capacity, even at 39 requests/s. Simulated sockets hold an unbounded backlog, which may be why. Real processes were not run there.
 
 Of [60 new incidents](../docs/simulation.md#agreement-with-real-processes), 57 agree. The first 48 had only one real collapse at a CPU limit, so 12 more were drawn from that group before any of the group was simulated. Those hold the one false pass, seed 9300058.
 There a booking node with 0.47 cores gets a paused gateway's backlog at once. The simulation recovers with 1.25 times the costs and collapses with 1.56 times. The calibration shows the same gap: a booking node that works in large batches uses
 0.279 cores, and the costs predict 0.191. The likely cause is the collector, which copies a backlog and is not modelled. That was not tested, and the costs were not changed to fit this seed.
+
+## The stored incidents
+
+They are complete scenarios from the generator of 0.4.0, in one gzip file of 187 KB. Seeds 8100002, 8100005 and 8100017 lost the same 149, 2,820 and 106,058 requests as published, at the earlier costs.
+A zip with one entry each was not built, since it compresses each alone.
+
+With CPU charged everywhere, the same controls lose 4,521 requests per incident above the bound instead of 2,750. Incidents with HTTP/1.1 riders and no CPU limit hold 1,954 of that: their connections were not simulated before, and
+the generator gave them up to 22,500 requests/s for one gateway. Five of those are invalid, at 17,000 or more, and four stay degraded. The other 11 invalid incidents all have a TTL of an hour, which suggests the relapse rule. Their reasons were not kept.
 
 ## What it costs
 
