@@ -274,7 +274,8 @@ final class AdaptiveLimit implements LimitEstimator {
 
   private void awaitVerdict(LimitTrial current) {
     isShedding = current.isUrgent();
-    if (!isShedding && monitor.hasExcess(route -> !route.isLimited)) {
+    boolean isLong = current.getLatencyNanos() > 3 * LoadMonitor.SLOW_ROUTE_NANOS;
+    if (!isShedding && isLong && monitor.hasExcess(route -> !route.isLimited)) {
       // A trial of long polls lasts long, and must not hide the overload of a faster route.
       for (RouteLoad route : monitor.limitedRoutes) {
         route.setBaseline(Math.max(route.baselineNanos, 2 * route.getMeanAgeNanos()));

@@ -28,7 +28,6 @@ final class GatePermit implements Permit {
 
   @Nullable Timer timer;
   boolean isWaiting;
-  boolean isAsynchronous;
 
   /** Null until the request starts. */
   volatile @Nullable Sample sample;

@@ -254,7 +254,7 @@ final class GateQueue {
           loans.endLoans(permit);
           coldStart.recordEnd();
           long latencyNanos = sample.end(outcome, nowNanos);
-          if (sample.outcome == Outcome.SUCCESS && !(sample.isOverdue && permit.isAsynchronous)) {
+          if (sample.outcome == Outcome.SUCCESS && !(sample.isOverdue && sample.isAsynchronous)) {
             permit.route.recordLatency(latencyNanos);
           }
           if (outcome == Outcome.SUCCESS) {
@@ -270,11 +270,7 @@ final class GateQueue {
   }
 
   void markAsynchronous(GatePermit permit) {
-    updateState(
-        nowNanos -> {
-          permit.isAsynchronous = true;
-          Objects.requireNonNull(permit.sample).markAsynchronous();
-        });
+    updateState(nowNanos -> Objects.requireNonNull(permit.sample).markAsynchronous());
   }
 
   private void addWaiter(GatePermit permit, Decision decision) {
@@ -528,6 +524,10 @@ final class GateQueue {
 
   /** Returns the mean service time of the route, or 0 if {@code permit} may be a long poll. */
   long getWorkNanos(GatePermit permit) {
-    return lock.callLocked(() -> permit.isAsynchronous ? 0 : (long) permit.route.latencyNanos);
+    return lock.callLocked(
+        () ->
+            Objects.requireNonNull(permit.sample).isAsynchronous
+                ? 0
+                : (long) permit.route.latencyNanos);
   }
 }

@@ -104,7 +104,10 @@ final class RouteLoad {
   }
 
   void recordOutcome(Sample sample, long nowNanos) {
-    if (sample.outcome == Outcome.IGNORED) {
+    // A first baseline from a cut-off time would make later requests look delayed, unless they are
+    // cut off at the same age, as asynchronous ones are.
+    boolean isCutOff = sample.isOverdue && !sample.isAsynchronous && baselineNanos == 0;
+    if (sample.outcome == Outcome.IGNORED || isCutOff) {
       return;
     }
     period.addSample(sample);

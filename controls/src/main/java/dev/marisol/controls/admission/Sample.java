@@ -41,6 +41,9 @@ final class Sample {
   /** Whether the caller is known to have left once the active time exceeds the timeout. */
   boolean failsAtTimeout;
 
+  /** Whether the request may be a long poll. */
+  boolean isAsynchronous;
+
   Outcome outcome = Outcome.PENDING;
 
   /** The active time as of the estimator's last update, or of the request's end. */
@@ -96,6 +99,7 @@ final class Sample {
   }
 
   void markAsynchronous() {
+    isAsynchronous = true;
     failsAtTimeout = false;
     timeoutNanos = Math.min(timeoutNanos, MAX_POLL_LOAD_NANOS);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Model;
+import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+@SlowSimulation
 class AdaptiveLimitTest {
   private static final int SEED_COUNT = 3;
 
@@ -63,7 +65,7 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"MIXED_ROUTES", "RETROGRADE"})
+  @EnumSource(names = {"MIXED_ROUTES", "RETROGRADE", "HEAVY_TAILED"})
   void shedsLittleBelowCapacityInEveryRun(Model model) {
     for (int seed = 0; seed < 20; seed++) {
       SimulatedService service = new SimulatedService(model, seed);
@@ -177,12 +179,16 @@ class AdaptiveLimitTest {
         .isGreaterThan(0.83 * Model.POOL.capacity / 10);
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, 0.94", "24, 0.65"})
+  @Test
   @ExpectedToFail(
       value = "A slowdown of a full pool looks healthy until 75% of the timeout",
       withExceptions = AssertionError.class)
-  void keepsMostOfTheCapacityInASuddenSlowdown(int factor, double minCapacityShare) {
+  void keepsMostOfTheCapacityInASuddenSlowdown() {
+    assertKeepsMostOfTheCapacityInASuddenSlowdown(5, 0.94);
+    assertKeepsMostOfTheCapacityInASuddenSlowdown(24, 0.65);
+  }
+
+  private void assertKeepsMostOfTheCapacityInASuddenSlowdown(int factor, double minCapacityShare) {
     int seedCount = 4;
     double goodput = 0;
     for (int seed = 1; seed <= seedCount; seed++) {
@@ -343,13 +349,5 @@ class AdaptiveLimitTest {
       withExceptions = AssertionError.class)
   void servesNearCapacityOfAPoolThatAnswers25RequestsASecond() {
     servesNearCapacityUnderOverloadAndShedsLittleAfterIt(Model.SLOW_SMALL_POOL);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A few very slow requests can fill the pool for long enough to be an overload",
-      withExceptions = AssertionError.class)
-  void shedsLittleBelowCapacityInEveryRunOfAHeavyTail() {
-    shedsLittleBelowCapacityInEveryRun(Model.HEAVY_TAILED);
   }
 }

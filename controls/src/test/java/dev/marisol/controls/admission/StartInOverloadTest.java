@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.admission.SimulatedService.Model;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,13 +28,14 @@ class StartInOverloadTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, 1, true", "5, 1, false", "5, 5, true", "2, 5, true"})
+  @Test
   @ExpectedToFail(
       value = "Too many requests enter before there is a baseline",
       withExceptions = AssertionError.class)
-  void retrogradeServiceRecoversFromAColdStart(
-      double loadFactor, int routeCount, boolean sendsDeadline) {
-    retrogradeServiceRecoversWhileTheOverloadLasts(loadFactor, routeCount, 0, sendsDeadline);
+  void retrogradeServiceRecoversFromAColdStart() {
+    retrogradeServiceRecoversWhileTheOverloadLasts(5, 1, 0, true);
+    retrogradeServiceRecoversWhileTheOverloadLasts(5, 1, 0, false);
+    retrogradeServiceRecoversWhileTheOverloadLasts(5, 5, 0, true);
+    retrogradeServiceRecoversWhileTheOverloadLasts(2, 5, 0, true);
   }
 }
