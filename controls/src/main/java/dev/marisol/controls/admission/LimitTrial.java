@@ -148,11 +148,7 @@ final class LimitTrial {
     }
     List<Sample> low = selectStarted(withinLimit, capNanos);
     LatencyComparison halving = LatencyComparison.compareGroups(high, low, capNanos);
-    // Cache hits wait in no queue, and their random share can hide a fall of the misses' latency.
-    LatencyComparison misses =
-        LatencyComparison.compareGroups(
-            selectSlow(high, capNanos), selectSlow(low, capNanos), capNanos);
-    if (halving.hasFallen(MIN_SIGNIFICANCE) || misses.hasFallen(MIN_SIGNIFICANCE)) {
+    if (halving.hasFallen(MIN_SIGNIFICANCE)) {
       return Verdict.OVERLOADED;
     }
     List<Sample> younger = initial.subList(initial.size() / 2, initial.size());
@@ -169,9 +165,7 @@ final class LimitTrial {
     }
     boolean isLargeEnough = low.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size());
     if (capNanos == latencyNanos && (halving.excludesFall() || isLargeEnough)) {
-      return halving.excludesFall() || misses.excludesFall()
-          ? Verdict.HEALTHY
-          : Verdict.INCONCLUSIVE;
+      return halving.excludesFall() ? Verdict.HEALTHY : Verdict.INCONCLUSIVE;
     }
     if (isUrgent || firstOverflow == null) {
       return Verdict.UNDECIDED;
@@ -190,6 +184,7 @@ final class LimitTrial {
     return overflowNanos > 4 * latencyNanos ? Verdict.INCONCLUSIVE : Verdict.UNDECIDED;
   }
 
+  /** Leaves out cache hits, whose random share can hide a change of the misses' latency. */
   private static List<Sample> selectSlow(List<Sample> samples, double capNanos) {
     return samples.stream().filter(sample -> sample.activeNanos > capNanos / 8).toList();
   }
