@@ -225,8 +225,11 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <!-- One JVM per 5 cores, since each starts chains that run on the real clock. -->
-            <forkCount>0.2C</forkCount>
+            <!-- One JVM per 4 cores, which CoreReservation keeps for it. -->
+            <forkCount>0.25C</forkCount>
+            <systemPropertyVariables>
+              <marisol.coreLockDirectory>${project.build.directory}</marisol.coreLockDirectory>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>
