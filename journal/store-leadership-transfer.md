@@ -67,3 +67,8 @@ still take over 50 ms: they share the process's quota with replication.
 
 A tick of 7 ms for short rider timeouts was deleted. With 25 ms, 60 CPU-limited incidents with timeouts under 1 s lost 29,876 instead
 of 35,368, with 40 elections instead of 931. Without CPU limits, 228 such incidents lost 38,986 instead of 38,852.
+
+## Trials that a throttled leader kept abandoning
+
+A leader that polls less often allows trials only while its services are slower than a tick. With services near that bound, the average of four crossed it every few ticks, and each time ended the trial.
+One slow average now allows trials for 200 ms, as one failure does. In six seeds of `CpuShortageTest.faultyLeaderIsReplacedWhileItPollsLessOften`, with its slowdown cut to 4 s, the loss fell from 34 to 647 bookings to 23 to 54.

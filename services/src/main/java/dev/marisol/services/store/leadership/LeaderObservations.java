@@ -18,7 +18,10 @@ public final class LeaderObservations {
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int RATE_WINDOW_TICKS = 40;
   private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(10);
-  private static final long FAILURE_MEMORY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A failure or a slow service allows trials for this long, which is enough to finish one. */
+  private static final long FAULT_MEMORY_NANOS = MILLISECONDS.toNanos(200);
+
   private static final long LAG_MEMORY_NANOS = MILLISECONDS.toNanos(200);
 
   // By how many standard errors a difference must exceed chance.
@@ -40,13 +43,13 @@ public final class LeaderObservations {
   private double weightedNanos;
   private long lastTickNanos;
   private long lastLagNanos;
-  private long lastFailureNanos;
+  private long lastFaultNanos;
 
   LeaderObservations(EventLoop loop) {
     this.loop = loop;
     this.times = new ServiceTimes(loop);
     this.lastLagNanos = loop.nanoTime() - LAG_MEMORY_NANOS;
-    this.lastFailureNanos = loop.nanoTime() - FAILURE_MEMORY_NANOS;
+    this.lastFaultNanos = loop.nanoTime() - FAULT_MEMORY_NANOS;
     this.lastTickNanos = loop.nanoTime();
   }
 
@@ -61,7 +64,7 @@ public final class LeaderObservations {
   /** Records a caller's report of a request that the leader failed. */
   public void recordFailure() {
     failureCount++;
-    lastFailureNanos = loop.nanoTime();
+    lastFaultNanos = loop.nanoTime();
     failures.set((int) (requestCount++ % MAX_REQUEST_COUNT));
   }
 
@@ -101,12 +104,12 @@ public final class LeaderObservations {
    * requests that fail.
    */
   boolean precludesTrials(double minRatio) {
+    if (times.computeAverageNanos(WINDOW_SIZE)
+        > Math.max((double) ReplicaTiming.TICK_NANOS, minRatio * times.getBaselineNanos())) {
+      lastFaultNanos = loop.nanoTime();
+    }
     return hasWaitedForCpu()
-        || (loop.isThrottled()
-            && loop.nanoTime() - lastFailureNanos >= FAILURE_MEMORY_NANOS
-            && times.computeAverageNanos(WINDOW_SIZE)
-                <= Math.max(
-                    (double) ReplicaTiming.TICK_NANOS, minRatio * times.getBaselineNanos()));
+        || (loop.isThrottled() && loop.nanoTime() - lastFaultNanos >= FAULT_MEMORY_NANOS);
   }
 
   private boolean hasWaitedForCpu() {
