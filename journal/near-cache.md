@@ -1,5 +1,7 @@
 # The near cache, eviction by frequency, and ranking loads
 
+The gateways' share was replaced by the [edge cache](edge-cache.md).
+
 ## Problem
 
 `cold-cache` lost about 90,000 requests under any controls, because each key costs one query to get back. A fluid

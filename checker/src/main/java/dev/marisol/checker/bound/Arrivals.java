@@ -51,9 +51,7 @@ public final class Arrivals {
     this.chain = chain;
     timeoutNanos = chain.run.riderTimeoutNanos();
     readCounts = new int[chain.bins.count()];
-    refills =
-        new Refills(
-            chain.gatewayCaches ? List.of() : chain.faults.listCompleteFlushes(), timeoutNanos);
+    refills = new Refills(chain.faults.listCompleteFlushes(chain.gatewayCaches), timeoutNanos);
     bookingCounts = new int[chain.bins.count()];
     shards =
         Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList()))

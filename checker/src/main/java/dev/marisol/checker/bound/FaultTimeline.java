@@ -156,10 +156,15 @@ final class FaultTimeline {
   /**
    * Returns when each flush of all cache and booking nodes took effect, ordered by start. A stopped
    * node, or a fault that holds up a reply, could keep entries past it.
+   *
+   * @param gatewayCaches whether the flush must also include every gateway
    */
-  List<Interval> listCompleteFlushes() {
+  List<Interval> listCompleteFlushes(boolean gatewayCaches) {
     List<Integer> holders = new ArrayList<>(run.findNodes(RunDescription.Tier.CACHE));
     holders.addAll(run.findNodes(RunDescription.Tier.BOOKING));
+    if (gatewayCaches) {
+      holders.addAll(run.findNodes(RunDescription.Tier.GATEWAY));
+    }
     return sortPeriods(
         streamEntries(FaultType.FLUSH)
             .filter(flush -> flush.nodes().containsAll(holders))

@@ -19,11 +19,12 @@ import java.util.Optional;
  * can answer in time, plus those of the others that the scarcest resource cannot serve. The
  * assumptions are in docs/least-loss.md. Immutable.
  *
- * <p>Every request needs a gateway, a booking node and the links between them. A booking also needs
- * a replica that reaches a majority and their disks, unless its train may be sold out. A read needs
- * a confirmed poll of its shard within {@code max_staleness}, and an answer from that shard if no
- * cache held its key at the start, or after a flush of all of them. An uncooperative rider needs a
- * reply from its first gateway, and a running gateway before its retries end.
+ * <p>Every request needs a gateway. Unless it is a read that an edge cache can hold, it also needs
+ * a booking node and the links between them. A booking also needs a replica that reaches a majority
+ * and their disks, unless its train may be sold out. A read needs a confirmed poll of its shard
+ * within {@code max_staleness}, and an answer from that shard if no cache held its key at the
+ * start, or after a flush of all of them. An uncooperative rider needs a reply from its first
+ * gateway, and a running gateway before its retries end.
  */
 public final class LossBound {
   final RunDescription run;

@@ -110,6 +110,10 @@ public final class NodeFigures {
     figures.put(
         Figure.CACHE_ENTRIES, sumFinalLevels(SampledMetric.CACHE_ENTRIES, interval, Tier.CACHE));
     figures.put(
+        Figure.EDGE_CACHE_ENTRIES,
+        sumFinalLevels(SampledMetric.CACHE_ENTRIES, interval, Tier.GATEWAY)
+            / samples.getNodes(Tier.GATEWAY).size());
+    figures.put(
         Figure.NEAR_CACHE_ENTRIES,
         sumFinalLevels(SampledMetric.NEAR_CACHE_ENTRIES, interval, Tier.GATEWAY, Tier.BOOKING));
     figures.put(Figure.FILL_RATE, samples.getRate(Tier.CACHE, SampledMetric.CACHE_FILLS, interval));

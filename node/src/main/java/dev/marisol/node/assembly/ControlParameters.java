@@ -2,7 +2,6 @@ package dev.marisol.node.assembly;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.peers.PeerPresets;
-import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.PeerLimiter;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +14,12 @@ public final class ControlParameters {
    */
   static final String SLOWDOWN_TOLERANCE = "admission.slowdown_tolerance";
 
-  private static final List<String> KEYS =
-      List.of(SLOWDOWN_TOLERANCE, CacheLayout.GATEWAY_SHARE, CacheLayout.GATEWAY_FALLBACK);
+  /**
+   * The parameters that {@code edge-cache} has replaced. Stored scenarios may have them, so they
+   * are accepted, and have no effect.
+   */
+  private static final List<String> REPLACED_KEYS =
+      List.of("near_cache.gateway_share", "failover.gateway_cache");
 
   private ControlParameters() {}
 
@@ -28,17 +31,17 @@ public final class ControlParameters {
   public static void validateParameters(Map<String, String> parameters) {
     PeerPresets.validateParameters(parameters);
     getSlowdownTolerance(parameters);
-    CacheLayout.parseGatewayShare(parameters);
 
     for (String key : parameters.keySet()) {
-      if (!KEYS.contains(key)
+      if (!key.equals(SLOWDOWN_TOLERANCE)
+          && !REPLACED_KEYS.contains(key)
           && Stream.of(PeerLimiter.values())
               .noneMatch(peer -> key.startsWith(peer.getName() + "."))) {
         throw new IllegalArgumentException(
             "unknown parameter '"
                 + key
                 + "'; expected "
-                + String.join(", ", KEYS)
+                + SLOWDOWN_TOLERANCE
                 + " or a parameter of a peer preset");
       }
     }

@@ -21,6 +21,7 @@ public final class ServiceControls {
             controls.has(Control.REFILL_PACING),
             controls.has(Control.PRIORITY),
             controls.has(Control.NEAR_CACHE),
+            controls.has(Control.EDGE_CACHE),
             controls.has(Control.FAILOVER),
             selectExpiry(controls)));
   }

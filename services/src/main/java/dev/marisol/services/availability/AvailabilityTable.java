@@ -88,6 +88,16 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     }
   }
 
+  /**
+   * Moves the expiry of the row of {@code key}, if there is one, to at least {@code expiryNanos}.
+   */
+  public void postponeExpiry(int key, long expiryNanos) {
+    CacheRow row = rows.get(key);
+    if (row != null && expiryNanos - row.expiryNanos > 0) {
+      row.expiryNanos = expiryNanos;
+    }
+  }
+
   /** Returns whether a value of {@code key} that is stored now would be kept fresh. */
   public boolean isFeedCurrent(int key) {
     return !settings.cache().changeFeed() || getFeed(key).isCurrent(clock.nanoTime(), maxAgeNanos);

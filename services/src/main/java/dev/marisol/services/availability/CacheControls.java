@@ -8,7 +8,8 @@ import dev.marisol.controls.cache.Expiry;
  * @param coalescesLoads whether concurrent misses of a key share one query
  * @param pacesLoads whether loads are limited to what their shard can bear
  * @param ranksLoads whether the most popular keys are loaded first
- * @param hasNearCache whether booking nodes, and gateways if configured, keep popular keys
+ * @param hasNearCache whether booking nodes keep popular keys
+ * @param hasEdgeCache whether gateways keep popular keys
  * @param hasFallback whether a booking node stands in for a cache node that has failed
  */
 public record CacheControls(
@@ -16,6 +17,7 @@ public record CacheControls(
     boolean pacesLoads,
     boolean ranksLoads,
     boolean hasNearCache,
+    boolean hasEdgeCache,
     boolean hasFallback,
     Expiry expiry) {
 

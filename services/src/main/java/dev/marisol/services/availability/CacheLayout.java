@@ -2,64 +2,40 @@ package dev.marisol.services.availability;
 
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
-import java.util.Map;
 
 /** What the settings imply for the caches and popularity estimators of each tier. */
 public record CacheLayout(ChainSettings settings, CacheControls controls) {
-  /**
-   * The share of the near cache that is in the gateways, where a hit saves a further hop. A share
-   * of 1 saves a tenth of the loss in searched incidents. It is 0 by default, since each gateway
-   * needs its own copy of a key, so that {@code cold-cache} loses up to 14 times as much. Raise it
-   * if the booking tier is the bottleneck. See journal/near-cache.md.
-   */
-  public static final String GATEWAY_SHARE = "near_cache.gateway_share";
-
-  /**
-   * A parameter of 0.2.0. True stands for a {@link #GATEWAY_SHARE} of 0.25, unless one is given.
-   */
-  public static final String GATEWAY_FALLBACK = "failover.gateway_cache";
-
   /** All near caches together hold at most this share of the cache tier's entries. */
   static final double NEAR_SHARE = 0.25;
 
-  /** Keys that are not cached must be counted too, or none would ever be admitted. */
-  private static final int COUNTED_KEYS_PER_ENTRY = 4;
+  /** One gateway's edge cache holds at most this share of the keys that the cache tier can hold. */
+  private static final double EDGE_SHARE = 0.1;
 
   /**
-   * Returns the {@link #GATEWAY_SHARE} in {@code controlParameters}.
-   *
-   * @throws IllegalArgumentException naming the key and value
+   * The same in front of a cache tier that evicts. That tier drops the keys whose reads it no
+   * longer sees, so a larger edge cache would add to its capacity, and lower the store's load
+   * before any fault. See journal/edge-cache.md.
    */
-  public static double parseGatewayShare(Map<String, String> controlParameters) {
-    String fallback = controlParameters.getOrDefault(GATEWAY_FALLBACK, "false");
-    if (!fallback.matches("true|false")) {
-      throw new IllegalArgumentException(
-          GATEWAY_FALLBACK + " must be true or false, got '" + fallback + "'");
-    }
-    String value =
-        controlParameters.getOrDefault(GATEWAY_SHARE, fallback.equals("true") ? "0.25" : "0");
-    if (!value.matches("0(\\.[0-9]{1,9})?|1(\\.0{1,9})?")) {
-      throw new IllegalArgumentException(
-          GATEWAY_SHARE + " must be a number in [0, 1], got '" + value + "'");
-    }
-    return Double.parseDouble(value);
-  }
+  private static final double EVICTING_EDGE_SHARE = 0.02;
+
+  /** Keys that are not cached must be counted too, or none would ever be admitted. */
+  private static final int COUNTED_KEYS_PER_ENTRY = 4;
 
   /** Returns the key count that a popularity estimator in a node of {@code tier} is sized for. */
   public int countTrackedKeys(Tier tier) {
     long keyCount =
         tier == Tier.GATEWAY
-            ? COUNTED_KEYS_PER_ENTRY * (long) countGatewayEntries()
+            ? COUNTED_KEYS_PER_ENTRY * (long) countEdgeEntries()
             : Math.min(settings.inventory().countKeys(), COUNTED_KEYS_PER_ENTRY * getTierCapacity())
                 / settings.topology().countNodes(tier);
     return (int) Math.max(1, keyCount);
   }
 
-  /** Returns the size of each gateway's near cache. */
-  public int countGatewayEntries() {
-    double share = controls.hasNearCache() ? parseGatewayShare(settings.controlParameters()) : 0;
-    long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
-    return (int) (share * NEAR_SHARE * (double) entryCount / settings.topology().gateways());
+  /** Returns the size of each gateway's edge cache, or 0 without that control. */
+  public int countEdgeEntries() {
+    long keyCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
+    double share = mayEvict() ? EVICTING_EDGE_SHARE : EDGE_SHARE;
+    return controls.hasEdgeCache() ? (int) (share * (double) keyCount) : 0;
   }
 
   /** Returns one booking node's share of the cache tier's capacity. */

@@ -14,6 +14,7 @@ import java.util.List;
  * Which nodes poll the store, and how often one node polls. With a 2 s staleness bound a shard gets
  * 16 polls a second, and at most 107 while feeds lag, at any size. See journal/feed-relays.md.
  *
+ * @param mayPollStore false for a gateway, which forwards the reads that its feed cannot prove
  * @param otherRelays the node indexes of the other relays and of one spare, in the order to try
  *     them
  * @param intervalNanos the time between polls while every feed is on time
@@ -24,6 +25,7 @@ import java.util.List;
  */
 record FeedPlan(
     boolean isRelay,
+    boolean mayPollStore,
     List<Integer> otherRelays,
     long intervalNanos,
     long lagIntervalNanos,
@@ -56,6 +58,7 @@ record FeedPlan(
     long lagIntervalNanos = relayIntervalNanos / 2;
     return new FeedPlan(
         isRelay,
+        router.getTopology().getTier(nodeIndex) != Tier.GATEWAY,
         relays,
         intervalNanos,
         lagIntervalNanos,

@@ -130,7 +130,7 @@ public final class FeedPoller {
 
   private void pollSources() {
     long nowNanos = loop.nanoTime();
-    boolean isDirectDue = nowNanos >= directDueNanos;
+    boolean isDirectDue = plan.mayPollStore() && nowNanos >= directDueNanos;
     if (isDirectDue) {
       // An unused chance lapses, or a whole tier would poll at the first moment of a lag.
       directDueNanos =

@@ -14,10 +14,15 @@ import java.util.function.IntSupplier;
 public final class FrequencyEviction implements EvictionPolicy {
   private static final int WINDOW_DIVISOR = 50;
 
+  /** Exceeds the chance differences of counts, so that equally popular keys do not take turns. */
+  private static final double WINDOWLESS_ADMISSION_RATIO = 1.5;
+
   /** How many further keys are compared with the current victim for each candidate. */
   private static final int SAMPLE_COUNT = 4;
 
   private final IntSupplier maxKeyCount;
+  private final int windowDivisor;
+  private final double admissionRatio;
   private final PopularityEstimator popularity;
   private final IntLinkedOpenHashSet window = new IntLinkedOpenHashSet();
   private final IntArrayList residents = new IntArrayList();
@@ -29,6 +34,25 @@ public final class FrequencyEviction implements EvictionPolicy {
    * below the number of keys, that number stops growing.
    */
   public FrequencyEviction(IntSupplier maxKeyCount, PopularityEstimator popularity) {
+    this(maxKeyCount, popularity, WINDOW_DIVISOR, /* admissionRatio= */ 1);
+  }
+
+  /**
+   * Creates a policy that admits a key only in place of a much less read one. Its table then does
+   * no work for the rare keys that make up most misses.
+   */
+  public static FrequencyEviction withoutWindow(int maxKeyCount, PopularityEstimator popularity) {
+    return new FrequencyEviction(
+        () -> maxKeyCount, popularity, Integer.MAX_VALUE, WINDOWLESS_ADMISSION_RATIO);
+  }
+
+  private FrequencyEviction(
+      IntSupplier maxKeyCount,
+      PopularityEstimator popularity,
+      int windowDivisor,
+      double admissionRatio) {
+    this.admissionRatio = admissionRatio;
+    this.windowDivisor = windowDivisor;
     this.maxKeyCount = maxKeyCount;
     this.popularity = popularity;
   }
@@ -46,13 +70,13 @@ public final class FrequencyEviction implements EvictionPolicy {
     int capacity = maxKeyCount.getAsInt();
     window.add(key);
     if (window.size() + residents.size() <= capacity) {
-      if (window.size() > capacity / WINDOW_DIVISOR) {
+      if (window.size() > capacity / windowDivisor) {
         residents.add(window.removeFirstInt());
       }
       return NO_KEY;
     }
     int candidate = window.removeFirstInt();
-    return !residents.isEmpty() && popularity.getCount(candidate) > sampleVictim()
+    return !residents.isEmpty() && popularity.getCount(candidate) > admissionRatio * sampleVictim()
         ? residents.set(victimIndex, candidate)
         : candidate;
   }

@@ -8,13 +8,12 @@ import java.util.BitSet;
 
 /**
  * The size of one booking node's near cache: a quarter of the entries that the cache nodes have
- * reported for its hash range, less its part of the gateways' entries. It does not shrink when a
- * cache node loses its entries, since that is when the near cache is needed.
+ * reported for its hash range. It does not shrink when a cache node loses its entries, since that
+ * is when the near cache is needed.
  */
 public final class NearCacheQuota {
 
   private final int bookingIndex;
-  private final double gatewayEntryCount;
   private final int[] entryCounts;
   private final BitSet requestedCounts = new BitSet();
   private final double maxEntriesPerCacheNode;
@@ -29,8 +28,6 @@ public final class NearCacheQuota {
   public NearCacheQuota(CacheLayout layout, int nodeIndex) {
     Topology topology = layout.settings().topology();
     bookingIndex = topology.getTierIndex(nodeIndex);
-    gatewayEntryCount =
-        (double) layout.countGatewayEntries() * topology.gateways() / topology.bookingNodes();
     entryCounts = new int[topology.countSlots(Tier.CACHE)];
     maxEntriesPerCacheNode = layout.settings().cache().maxEntries();
     KeyRouter router = KeyRouter.createInitial(topology);
@@ -76,8 +73,7 @@ public final class NearCacheQuota {
   }
 
   public int getMaxEntries() {
-    return Math.max(
-        minEntryCount, (int) (CacheLayout.NEAR_SHARE * rangeEntryCount - gatewayEntryCount));
+    return Math.max(minEntryCount, (int) (CacheLayout.NEAR_SHARE * rangeEntryCount));
   }
 
   /** Forgets the reports, and allows {@code entryCount} until new ones allow more. */

@@ -35,6 +35,7 @@ final class CapacityAdvertiser {
 
   private static final int MAX_WAITER_COUNT = 1024;
   private static final double SATURATED_UTILIZATION = 0.95;
+  private static final double MIN_ANSWERED_SHARE = 0.8;
   private static final int MAX_BOOKING_SAMPLE_COUNT = 65_536;
   private static final int MAX_STORE_SAMPLE_COUNT = 16;
 
@@ -114,11 +115,19 @@ final class CapacityAdvertiser {
   private void finishSurvey(LoadSurvey survey) {
     double utilization = survey.getUtilization();
     if (utilization > 0) {
-      double capacity = survey.getAnswerRate() / Math.min(1, utilization);
+      // The answers of a saturated chain include second answers to hedged requests.
+      double capacity =
+          utilization < 1
+              ? survey.getAnswerRate() / utilization
+              : SATURATED_UTILIZATION * survey.getAnswerRate();
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       // Nor may a survey without answers, in which the gateways were too busy to report.
-      if (capacity > 0 && (utilization < SATURATED_UTILIZATION || !hasUnsaturatedSurvey)) {
-        hasUnsaturatedSurvey = utilization < SATURATED_UTILIZATION;
+      // A throttled gateway can look half idle while it refuses most requests.
+      boolean isUnsaturated =
+          utilization < SATURATED_UTILIZATION
+              && survey.getAnswerRate() > MIN_ANSWERED_SHARE * survey.getArrivalRate();
+      if (capacity > 0 && (isUnsaturated || !hasUnsaturatedSurvey)) {
+        hasUnsaturatedSurvey = isUnsaturated;
         unsaturatedCapacity =
             new RefillBound(caches, router)
                 .limitCapacity(
@@ -127,6 +136,7 @@ final class CapacityAdvertiser {
                     Arrays.stream(bookingCounts)
                         .map(count -> count / Math.max(1, sampleCount))
                         .summaryStatistics(),
+                    survey.getAnswerRate(),
                     survey.listPopularityReports());
       }
       advertisedCapacity = Math.round(Math.min(capacity, unsaturatedCapacity));

@@ -10,6 +10,7 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.membership.KeyRouter;
@@ -46,7 +47,8 @@ public final class GatewayService implements Service, CacheHolder {
   private final RouteReporter routes;
   private final CapacityAdvertiser advertiser;
   private final RetryRanker retryRanker;
-  private final @Nullable GatewayNearCache nearCache;
+  private final @Nullable FeedPoller poller;
+  private final @Nullable EdgeCache edgeCache;
 
   private final RequestHandler forwarder;
   private final RequestHandler riderHandler;
@@ -75,10 +77,19 @@ public final class GatewayService implements Service, CacheHolder {
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =
         new SplittableRandom(new SplittableRandom(loop.nanoTime()).nextLong() + nodeIndex);
-    this.nearCache =
-        controls.caches().countGatewayEntries() == 0
+    this.poller =
+        controls.caches().countEdgeEntries() == 0
             ? null
-            : new GatewayNearCache(controls.caches(), nodeIndex, environment, routes, metrics);
+            : new FeedPoller(settings, nodeIndex, environment, metrics);
+    this.edgeCache =
+        poller == null
+            ? null
+            : new EdgeCache(
+                controls.caches(), loop, poller.getFeeds(), forwarder, routes::call, metrics);
+    if (edgeCache == null) {
+      // The gauge may still be bound to the cache of the controls before a switch.
+      metrics.bind(Metric.CACHE_ENTRIES, () -> 0);
+    }
 
     this.retryRanker = new RetryRanker(settings.riderTimeoutNanos(), loop);
     RequestHandler staged =
@@ -91,8 +102,8 @@ public final class GatewayService implements Service, CacheHolder {
   @Override
   public void start() {
     bookingTier.start();
-    if (nearCache != null) {
-      nearCache.start();
+    if (poller != null) {
+      poller.start();
     }
   }
 
@@ -100,15 +111,15 @@ public final class GatewayService implements Service, CacheHolder {
   public void setMembership(KeyRouter router) {
     bookingTier.setMembership(router);
     advertiser.setMembership(router);
-    if (nearCache != null) {
-      nearCache.setMembership(router);
+    if (poller != null) {
+      poller.setMembership(router);
     }
   }
 
   @Override
   public void resetCaches(WarmState state) {
-    if (nearCache != null) {
-      nearCache.resetCaches(state);
+    if (edgeCache != null) {
+      edgeCache.resetCaches(state);
     }
   }
 
@@ -124,8 +135,8 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   private void executeRequest(Message request, RequestContext context, Responder responder) {
-    if (nearCache != null && request instanceof RiderRequest.ReadAvailability) {
-      nearCache.handle(request, context, responder);
+    if (edgeCache != null && request instanceof RiderRequest.ReadAvailability) {
+      edgeCache.handle(request, context, responder);
     } else if (request instanceof RiderRequest.BookSeat booking) {
       forwarder.handle(booking.withRequestId(requestIds.nextLong()), context, responder);
     } else {
@@ -155,7 +166,7 @@ public final class GatewayService implements Service, CacheHolder {
           countReply(checked, startNanos);
           responder.reply(
               checked instanceof Refusal refusal
-                  ? routes.addRoute(refusal, startNanos, loop.nanoTime())
+                  ? routes.addRoute(request, refusal, startNanos, loop.nanoTime())
                   : checked);
         });
   }

@@ -57,6 +57,11 @@ final class LoadSurvey {
     return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum();
   }
 
+  /** Returns the requests per second that reach the gateways, whatever becomes of them. */
+  double getArrivalRate() {
+    return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].arrivalRate()).sum();
+  }
+
   /**
    * Returns that of the busiest node, whose keys or riders cannot use the spare capacity of others.
    * It exceeds 1 if more arrives than can be served.

@@ -36,12 +36,14 @@ record RefillBound(CacheLayout caches, KeyRouter router) {
    * Returns {@code capacity} or less.
    *
    * @param bookingShares over the shards, the share of all requests that are its bookings
+   * @param answerRate of all gateways. What the booking nodes do not get of it, edge caches answer
    * @param reports from a sample of the booking nodes
    */
   double limitCapacity(
       double capacity,
       double storeCapacity,
       DoubleSummaryStatistics bookingShares,
+      double answerRate,
       List<RatedReport> reports) {
     double totalRate = reports.stream().mapToDouble(RatedReport::requestRate).sum();
     if (totalRate == 0 || storeCapacity == 0) {
@@ -49,14 +51,21 @@ record RefillBound(CacheLayout caches, KeyRouter router) {
     }
     double nodesPerReport = (double) router.listServingNodes(Tier.BOOKING).size() / reports.size();
     List<KeyGroup> groups = new ArrayList<>();
-    double nearEntryCount = 0;
+    double nearEntryCount = caches.countEdgeEntries();
+    double forwardedShare = 1;
+    if (nearEntryCount > 0 && answerRate > nodesPerReport * totalRate) {
+      // The booking nodes hardly see the keys of the edge caches, so those are a group of their
+      // own.
+      forwardedShare = nodesPerReport * totalRate / answerRate;
+      groups.add(new KeyGroup(nearEntryCount, 1 - forwardedShare));
+    }
     for (RatedReport rated : reports) {
       nearEntryCount += nodesPerReport * rated.report().nearEntryCount();
       for (KeyGroup group : rated.report().groups()) {
         groups.add(
             new KeyGroup(
                 nodesPerReport * group.keyCount(),
-                group.readShare() * rated.requestRate() / totalRate));
+                forwardedShare * group.readShare() * rated.requestRate() / totalRate));
       }
     }
     // One shard cannot use another's spare capacity, so each is modelled as the busiest.

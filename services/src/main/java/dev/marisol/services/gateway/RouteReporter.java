@@ -58,12 +58,13 @@ final class RouteReporter implements Destination {
    * Returns {@code refusal} with its route if it is slow and ends a call to the booking tier.
    *
    * @param startNanos when the request arrived. It also identifies the request, since the end of
-   *     one call can release a queue that refuses another
+   *     one call can release a queue that refuses another. Equal reads share a call
    */
-  Message addRoute(Refusal refusal, long startNanos, long nowNanos) {
+  Message addRoute(Message request, Refusal refusal, long startNanos, long nowNanos) {
     return endingCall != null
             && nowNanos - startNanos > MIN_REPORTED_NANOS
-            && endingCall.context().deadline().getStartNanos() == startNanos
+            && (endingCall.context().deadline().getStartNanos() == startNanos
+                || endingCall.request().equals(request))
         ? new RoutedRefusal(refusal, endingCall.route().listEndpoints())
         : refusal;
   }

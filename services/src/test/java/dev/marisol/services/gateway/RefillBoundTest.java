@@ -51,7 +51,7 @@ class RefillBoundTest {
     RefillBound bound =
         new RefillBound(
             new CacheLayout(
-                settings, new CacheControls(true, true, true, true, true, Expiry.DEFERRED)),
+                settings, new CacheControls(true, true, true, true, false, true, Expiry.DEFERRED)),
             KeyRouter.createInitial(settings.topology()));
 
     double capacity =
@@ -59,6 +59,7 @@ class RefillBoundTest {
             100_000,
             2 * SHARD_CAPACITY,
             DoubleStream.of(bookingShare, 0).summaryStatistics(),
+            /* answerRate= */ 4000,
             List.of(
                 new RefillBound.RatedReport(
                     new PopularityReport(0, List.of(new KeyGroup(KEY_COUNT, 1))), 4000)));

@@ -50,10 +50,10 @@ public final class CachePreload {
         scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
     random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
     sampleCacheTier(scenario.cache());
-    if (layout.controls().hasNearCache()) {
+    if (layout.controls().hasNearCache() || layout.countEdgeEntries() > 0) {
       statesByNode.values().forEach(this::indexEntries);
     }
-    if (layout.countGatewayEntries() > 0) {
+    if (layout.countEdgeEntries() > 0) {
       sampleGateways();
     }
     if (layout.controls().countsReads()) {
@@ -86,7 +86,7 @@ public final class CachePreload {
     WarmState state =
         copyMostRead(
             sampleCounts(Tier.GATEWAY, keys, distribution::getProbability),
-            layout.countGatewayEntries());
+            layout.countEdgeEntries());
     for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
       statesByNode.put(nodeIndex, state);
     }
@@ -120,7 +120,7 @@ public final class CachePreload {
           nodeIndex,
           copyMostRead(
               sampleCounts(Tier.BOOKING, keysByGroup.get(getGroup.applyAsInt(index)), weight),
-              quota.getMaxEntries()));
+              layout.controls().hasNearCache() ? quota.getMaxEntries() : 0));
     }
   }
 
@@ -130,7 +130,7 @@ public final class CachePreload {
     }
   }
 
-  /** Returns a near cache of the most read of the indexed entries. */
+  /** Returns a near or edge cache of the most read of the indexed entries. */
   private WarmState copyMostRead(ReadCountSample counts, int maxEntries) {
     IntList keys =
         IntArrayList.toList(

@@ -5,20 +5,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.checker.events.ChainModel;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.runtime.fault.CpuQuota;
-import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.function.Function;
 
-/** Gives the checker the facts of a scenario that bound its loss, whatever the controls. */
+/**
+ * Gives the checker the facts of a scenario that bound its loss. Of the controls, only {@code
+ * edge-cache} changes them.
+ */
 public final class ChainModels {
   private static final long SIMULATED_FAULT_LAG_NANOS = MILLISECONDS.toNanos(1);
 
@@ -30,17 +33,24 @@ public final class ChainModels {
   /** {@code startupNanos} is the time that a simulated node takes to start. */
   public static ChainModel describeSimulation(
       Scenario scenario,
+      ControlSet controls,
       CachePreload preload,
       long startupNanos,
       Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
-    return describeChain(scenario, preload, SIMULATED_FAULT_LAG_NANOS, startupNanos, cpuOfTier);
+    return describeChain(
+        scenario, controls, preload, SIMULATED_FAULT_LAG_NANOS, startupNanos, cpuOfTier);
   }
 
   /** What a request costs a real CPU depends on the machine, so CPU limits bound nothing. */
-  public static ChainModel describeProcesses(Scenario scenario) {
+  public static ChainModel describeProcesses(Scenario scenario, ControlSet controls) {
     CachePreload preload = new CachePreload(scenario, ControlSet.OFF);
     return describeChain(
-        scenario, preload, REAL_FAULT_LAG_NANOS, 0, tier -> describeCpu(scenario, tier, 0, 0));
+        scenario,
+        controls,
+        preload,
+        REAL_FAULT_LAG_NANOS,
+        0,
+        tier -> describeCpu(scenario, tier, 0, 0));
   }
 
   public static ChainModel.CpuCosts describeCpu(
@@ -50,14 +60,21 @@ public final class ChainModels {
         Double.isInfinite(cores) ? 0 : cores, CpuQuota.BURST_PERIOD_NANOS, readNanos, bookingNanos);
   }
 
-  /** Returns whether some control set lets a gateway answer reads by itself. */
-  public static boolean hasGatewayCaches(Scenario scenario) {
-    Map<String, String> parameters = scenario.controlParameters();
-    return CacheLayout.parseGatewayShare(parameters) > 0;
+  /**
+   * Returns whether a gateway may answer reads by itself, with {@code controls} or after a switch.
+   */
+  public static boolean hasGatewayCaches(Scenario scenario, ControlSet controls) {
+    return controls.has(Control.EDGE_CACHE)
+        || scenario.actions().stream()
+            .anyMatch(
+                action ->
+                    action instanceof Action.SetControls set
+                        && set.controls().has(Control.EDGE_CACHE));
   }
 
   private static ChainModel describeChain(
       Scenario scenario,
+      ControlSet controls,
       CachePreload preload,
       long faultLagNanos,
       long startupNanos,
@@ -67,7 +84,7 @@ public final class ChainModels {
     return new ChainModel(
         scenario.inventory().days(),
         findUncachedKeys(scenario, preload).toByteArray(),
-        hasGatewayCaches(scenario),
+        hasGatewayCaches(scenario, controls),
         faultLagNanos,
         startupNanos,
         Math.min(

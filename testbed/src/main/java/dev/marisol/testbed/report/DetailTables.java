@@ -81,6 +81,10 @@ final class DetailTables {
                 "Near cache entries",
                 Figure.NEAR_CACHE_ENTRIES,
                 value -> Formats.formatNumber(value, 0, "")),
+            new PeriodRow(
+                "Edge cache entries per gateway",
+                Figure.EDGE_CACHE_ENTRIES,
+                value -> Formats.formatNumber(value, 0, "")),
             new PeriodRow("Store utilization", Figure.STORE_UTILIZATION, Formats::formatPercent),
             new PeriodRow(
                 "Busiest shard", Figure.BUSIEST_SHARD_UTILIZATION, Formats::formatPercent),

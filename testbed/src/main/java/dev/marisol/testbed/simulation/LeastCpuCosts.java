@@ -1,6 +1,7 @@
 package dev.marisol.testbed.simulation;
 
 import dev.marisol.checker.events.ChainModel;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.scenario.Scenario;
@@ -8,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The CPU that a simulated node pays for an answer, however well it batches its work. */
-record LeastCpuCosts(Scenario scenario, CpuCosts costs) {
+record LeastCpuCosts(Scenario scenario, ControlSet controls, CpuCosts costs) {
   ChainModel.CpuCosts describeTier(Tier tier) {
     return ChainModels.describeCpu(
         scenario,
@@ -32,7 +33,7 @@ record LeastCpuCosts(Scenario scenario, CpuCosts costs) {
       return List.of(Work.REQUEST, Work.ANSWER);
     }
     List<Work> work = new ArrayList<>(List.of(Work.RIDER_REQUEST, Work.RIDER_ANSWER));
-    if (isBooking || !ChainModels.hasGatewayCaches(scenario)) {
+    if (isBooking || !ChainModels.hasGatewayCaches(scenario, controls)) {
       work.addAll(List.of(Work.CALL, Work.CALL));
     }
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {

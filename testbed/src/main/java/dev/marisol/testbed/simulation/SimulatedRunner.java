@@ -102,9 +102,10 @@ public final class SimulatedRunner implements ChainRunner {
             0,
             ChainModels.describeSimulation(
                 scenario,
+                controls,
                 preload,
                 SimulatedCluster.RESTART_NANOS,
-                new LeastCpuCosts(scenario, hooks.getCpuCosts())::describeTier)));
+                new LeastCpuCosts(scenario, controls, hooks.getCpuCosts())::describeTier)));
     SimulatedCluster cluster =
         new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
     cluster.startAllNodes();

@@ -35,12 +35,12 @@ class OverloadPatternsTest {
         runAndAssertPromises(
             """
             booking: {capacity: 80000}
-            control_parameters: {failover.gateway_cache: true}
             cache: {change_feed: %s}
             store: {capacity: 100000}
             faults: [{at: 3s, type: surge, factor: 2.3, duration: 4s}]
             """
-                .formatted(hasChangeFeed));
+                .formatted(hasChangeFeed),
+            "on-with-edge-cache");
 
     assertThat(result.loss().lostRequests()).isZero();
   }
@@ -133,9 +133,14 @@ class OverloadPatternsTest {
   }
 
   private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
+    return runAndAssertPromises(yaml, "on");
+  }
+
+  private RunResult runAndAssertPromises(String yaml, String controls)
+      throws IOException, InterruptedException {
     RunResult result =
         CheckedSimulation.runAndCheck(
-            SMALL_CHAIN + yaml, "on", SimulationHooks.NONE, outputDirectory);
+            SMALL_CHAIN + yaml, controls, SimulationHooks.NONE, outputDirectory);
     assertThat(result.promises().values())
         .allSatisfy(promise -> assertThat(promise.status()).isEqualTo(PromiseStatus.PASS));
     return result;

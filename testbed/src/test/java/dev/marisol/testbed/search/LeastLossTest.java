@@ -208,7 +208,7 @@ class LeastLossTest {
         event ->
             event instanceof Event.ChainDescribed
                 ? new Event.ChainDescribed(
-                    event.timeNanos(), ChainModels.describeProcesses(scenario))
+                    event.timeNanos(), ChainModels.describeProcesses(scenario, ControlSet.ON))
                 : event);
     HostNoise.replaceEvents(directory, log, events);
 
