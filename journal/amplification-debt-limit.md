@@ -65,6 +65,11 @@ Two expected failures of `BrokenPromisesTest` now pass: retries at 2 bookings/s,
   simulations charge CPU, is an expected failure again, as in 0.4.0.
 - A steady 100 bookings/s behind a link of over 400 ms can have a few shed, when chance puts more in transit than a window earns.
 
+## A refusal at 50.2 ms
+
+One more granted retry exposed an older delay, in `nodeThatReturnsDuringPartitionRefusesPromptly`. After a long pause, `FailureDetector` took the replies from before it as a sign of health for one more check.
+It now begins the silence at once if they may be older than the hold time. The slowest refusal fell from 50.2 to 40.2 ms.
+
 ## Left
 
 `shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts` still fails: its backlog exceeds all requests of the next 10 s. First attempts that a slow link to the store holds count when they are sent.

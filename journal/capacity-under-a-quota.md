@@ -15,6 +15,9 @@ now sets the cap.
 
 On real processes at 500 requests/s, the last six readings were 425 to 495, and 80% of their median was answered in full. `eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused` was expected to fail, and passes.
 
+With a `cpu_limit` fault, one seed's mean reading was 12% above the answered rate, because a saturated gateway also answers hedges twice. A saturated chain now advertises 95% of its answers.
+Another seed then read at most 824 while 3,790 were answered. A survey now sets the cap only if the gateways answer over 80% of what arrives.
+
 ## Cost
 
 The figure is far too low at a low load, because polls take most of the CPU there. Separating their cost would need measurements at two loads, and a wrong split would err on the high side. It was not built.

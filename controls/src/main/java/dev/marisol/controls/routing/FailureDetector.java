@@ -255,6 +255,12 @@ public final class FailureDetector {
       heardNanos = nowNanos - bufferedNanos;
       if (health == Health.HEALTHY) {
         isSilent = false;
+        if (bufferedNanos > holdNanos) {
+          // The reply is too old to show health, and waiting for the next check would make the
+          // refusals after this stall late.
+          beginSilence(nowNanos);
+          return true;
+        }
         return nowNanos - probedNanos
             >= (roundTripNanos < CHECK_NANOS ? BUSY_PROBE_NANOS : KEEP_ALIVE_NANOS);
       }
