@@ -13,7 +13,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 | The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |
 | The gateway and connections | [Many, idle and stalled connections](connections.md); [Both ends prove the token](mutual-handshake.md) |
 | The store | [The start-up gate](store-start-up-gate.md); [A shard replaces the machine of a replica](store-replacing-a-replica.md); [Who decides on a repair, and where the replica goes](repair-without-a-coordinator.md); [Store elections](store-elections.md); [Foreign and forked data directories](store-foreign-directories.md); [Snapshots and the ledger](store-snapshots.md); [Moving leadership for the callers](store-leadership-transfer.md); [The CPU cost of replication](store-replication-cost.md) |
-| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md) |
+| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md); [An outside check of saved bookings](outside-check-of-saved-bookings.md) |
 | Verdicts and reports | [A checker that streams](checker.md); [Which late failures a fault excuses](exemptions.md); [A run ended before the relapse](relapse-after-one-ttl.md); [A lower bound on the loss](least-loss.md); [Explaining a collapse from its record](explanation.md); [The latency of a request without an answer](latency-of-unanswered-requests.md); [The route of an attempt](route-of-an-attempt.md) |
 | Simulation, sweep and search | [Every simulation pays for CPU, and a pass has a margin](cpu-margin.md); [CPU limits, real and simulated](cpu-limits.md); [The incident search](search.md); [Sweep: bisection and early stop](sweep.md) |
 | Scenarios | [Scenario loading](scenario-loading.md); [Fixed small forms in place of the shrinker](fixed-small-forms.md); [Any number outside a CSV file's table needs `rate_unit`](csv-numbers-outside-the-table.md) |

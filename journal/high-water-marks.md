@@ -35,7 +35,7 @@ An option of `up` would stay in a service file and disable the check for good. D
 which was to delete `data-layout.json` and create a directory.
 
 **What stays open.** Replicas report every 100 ms and the file is saved every 200 ms, so after a crash of `up` the mark is that much behind. Syncing it before each acknowledgement would close the gap,
-at the cost of a second sync per booking. On SIGTERM, `up` waits 300 ms for the last reports. The checks for missing files remain, since a directory of an earlier release has no marks until its first start,
+at the cost of a second sync per booking. On SIGTERM, `up` ends its gateways and then asks each replica for its mark ([a fixed wait had no effect](outside-check-of-saved-bookings.md)). The checks for missing files remain, since a directory of an earlier release has no marks until its first start,
 and they refuse before anything is written.
 
 **Tests.** `HighWaterMarksIT`, `ChainMarksTest`.

@@ -35,6 +35,8 @@ public sealed interface NodeCommand {
     void verifyFiles();
 
     void requireMark(RequireMark command);
+
+    void readMark();
   }
 
   /** Replaces the node's conditions. */
@@ -114,6 +116,16 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.requireMark(this);
+    }
+  }
+
+  /**
+   * Makes a replica send its present {@link NodeEvent.MarkRead}, if it has one, and then confirm.
+   */
+  record ReadMark() implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.readMark();
     }
   }
 

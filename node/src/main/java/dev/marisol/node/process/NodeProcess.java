@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,17 @@ final class NodeProcess implements NodeCommand.Handler {
     loop.runAndWait(() -> applyMark(node, command));
   }
 
+  @Override
+  public void readMark() {
+    loop.callAndWait(this::publishMark).join();
+  }
+
+  private CompletableFuture<Void> publishMark() {
+    return node.findStore()
+        .orElseThrow()
+        .readMark(mark -> publishEvent(new NodeEvent.MarkRead(mark)));
+  }
+
   /** A replica gets its mark in the same task, since it could lead by the next one. */
   private RunningNode startNode(Environment environment) {
     RunningNode started =
@@ -217,7 +229,7 @@ final class NodeProcess implements NodeCommand.Handler {
   private void publishSamples() {
     publishEvent(takeSample());
     if (publishesMarks) {
-      node.findStore().orElseThrow().readMark(mark -> publishEvent(new NodeEvent.MarkRead(mark)));
+      var unused = publishMark();
     }
     loop.schedule(getSampleIntervalNanos(), this::publishSamples);
   }

@@ -30,6 +30,7 @@ class NodeProtocolTest {
             new NodeCommand.SetMembership(ChainMembership.createInitial(settings.topology())),
             new NodeCommand.SetAddress(3, 2, new NodeAddress("b", 4, 5, 6)),
             new NodeCommand.VerifyFiles(),
+            new NodeCommand.ReadMark(),
             new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5)),
             new NodeCommand.PreloadCache(
                 new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));

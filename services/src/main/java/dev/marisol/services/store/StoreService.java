@@ -52,6 +52,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -189,17 +190,19 @@ public final class StoreService implements Service {
 
   /**
    * Passes the replica's present mark to {@code consumer} on the replication loop, unless the
-   * replica is recovering or lacks the required mark.
+   * replica is recovering or lacks the required mark. The result completes afterwards in both
+   * cases.
    */
-  public void readMark(Consumer<HighWaterMark> consumer) {
-    replicationLoop.execute(
+  public CompletableFuture<Void> readMark(Consumer<HighWaterMark> consumer) {
+    return CompletableFuture.runAsync(
         () -> {
           if (replica.isRecovered()) {
             markGuard
                 .findMark(getDirectory().readShardId(), getDirectory().getLedger())
                 .ifPresent(consumer);
           }
-        });
+        },
+        replicationLoop::execute);
   }
 
   public void setControls(StoreControls controls) {

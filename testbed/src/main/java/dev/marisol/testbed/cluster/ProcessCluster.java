@@ -322,6 +322,25 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         .thenApply(read -> verifiedNodes.remove(node));
   }
 
+  /**
+   * Kills this host's gateways, and completes once its replicas have reported their marks. These
+   * then include every booking that the gateways have acknowledged.
+   */
+  public CompletableFuture<Void> collectFinalMarks() {
+    return Futures.runAll(
+            listNodesWithProcess(Tier.GATEWAY), node -> Futures.call(done -> kill(node, done)))
+        .thenCompose(
+            killed ->
+                Futures.runAll(
+                    listNodesWithProcess(Tier.STORE),
+                    node ->
+                        Futures.call(done -> sendCommand(node, new NodeCommand.ReadMark(), done))));
+  }
+
+  private List<Integer> listNodesWithProcess(Tier tier) {
+    return limitersByNode.keySet().stream().filter(node -> topology.getTier(node) == tier).toList();
+  }
+
   /** Frees the saved disks. */
   @Override
   public void close() throws IOException {

@@ -71,6 +71,15 @@ public final class ProcessGroup implements AutoCloseable {
     monitor.readEvents(HostMonitorMain.Stall::parse, this::recordStall, () -> {});
   }
 
+  /**
+   * Registers {@code hook} instead of the group's own shutdown hook, which would kill the children
+   * while it runs. It must call {@link #killProcesses}, and the caller must remove it.
+   */
+  public void replaceShutdownHook(Thread hook) {
+    Runtime.getRuntime().addShutdownHook(hook);
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
   public NettyEventLoop getLoop() {
     return loop;
   }

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * The bookings that a directory of {@code marisol up} held when it was opened. Their layout is in
@@ -64,8 +65,10 @@ public final class ClusterData {
    * had before. Returns the number of bookings in the marks that this discards.
    */
   public static long acceptPresentData(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      throw new BadRequestException("DIR must be a directory, got " + path);
+    if (!isOutputDirectory(path)) {
+      throw new BadRequestException(
+          "DIR must be the --output of marisol up, which holds %s/, or an empty directory, got %s"
+              .formatted(NodeDisks.DIRECTORY_NAME, path));
     }
     try (LockedDirectory unusedLock = LockedDirectory.acquire(path)) {
       ChainMarks discarded = new ClusterData(path).marks;
@@ -75,6 +78,13 @@ public final class ClusterData {
           path.resolve(ChainMarks.FILE_NAME), discarded.restoreAt(System.currentTimeMillis()));
       return discarded.shards().values().stream().mapToLong(HighWaterMark::bookingCount).sum();
     }
+  }
+
+  /** A copy may have only the replicas' directories, and a refused start leaves only its lock. */
+  private static boolean isOutputDirectory(Path path) throws IOException {
+    return Files.isDirectory(path.resolve(NodeDisks.DIRECTORY_NAME))
+        || Files.exists(path.resolve(LockedDirectory.LOCK_FILE))
+        || (Files.isDirectory(path) && PathUtils.isEmptyDirectory(path));
   }
 
   ChainMarks getMarks() {

@@ -34,7 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,8 @@ public final class InteractiveCluster {
    */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(12);
 
-  /** The time in which the replicas report the bookings from before a signal, for their marks. */
-  private static final Duration MARK_DELAY = Duration.ofMillis(300);
+  /** How long a stop waits for the marks. A replica that is paused or starts does not reply. */
+  private static final Duration MARK_TIMEOUT = Duration.ofSeconds(2);
 
   private final Scenario scenario;
   private final ControlSet controls;
@@ -93,8 +93,8 @@ public final class InteractiveCluster {
         cluster.setMarkRecorder(markFile);
         RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
         Thread shutdownHook =
-            new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
+            new Thread(() -> stopOnSignal(group, cluster, directory, markFile), "stop-cluster");
+        group.replaceShutdownHook(shutdownHook);
         try {
           startCluster(directory, data, markFile, layout, ports, group, cluster, repairs);
           group.runOnLoop(CompletableFuture::new);
@@ -267,9 +267,13 @@ public final class InteractiveCluster {
   }
 
   /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
-  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory, MarkFile markFile) {
+  private void stopOnSignal(
+      ProcessGroup group, ProcessCluster cluster, ClusterDirectory directory, MarkFile markFile) {
+    Futures.getCompleted()
+        .thenComposeAsync(unused -> cluster.collectFinalMarks(), group.getLoop()::execute)
+        .completeOnTimeout(null, MARK_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
     try {
-      LockSupport.parkNanos(MARK_DELAY.toNanos());
       group.killProcesses();
       markFile.saveMarks();
       directory.deleteAddresses();

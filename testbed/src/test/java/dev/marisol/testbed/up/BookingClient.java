@@ -17,6 +17,9 @@ import java.util.List;
 
 /** Makes and reads numbered bookings at the first gateway of a chain that is up. */
 final class BookingClient {
+  /** Bookings whose numbers differ by a multiple of this have the same train and day. */
+  static final int KEY_COUNT = 1000;
+
   private final HttpClient client = GatewayClient.createHttpClient();
   private final String gatewayUrl;
 
@@ -33,6 +36,17 @@ final class BookingClient {
       int status = sendUntilDecided("PUT", number);
       if (status != 200 && status != 201) {
         throw new AssertionError("booking " + number + " got status " + status);
+      }
+    }
+  }
+
+  /** Makes bookings from {@code firstNumber} on, and returns the first number without a reply. */
+  int bookUntilDisconnected(int firstNumber) throws InterruptedException {
+    for (int number = firstNumber; ; number++) {
+      try {
+        bookSeats(number, number + 1);
+      } catch (IOException disconnected) {
+        return number;
       }
     }
   }
@@ -75,7 +89,7 @@ final class BookingClient {
   }
 
   private String getKeyUrl(int number) {
-    return "%s/v1/trains/%d/days/%d".formatted(gatewayUrl, number % 100, number / 100 % 10);
+    return "%s/v1/trains/%d/days/%d".formatted(gatewayUrl, number % 100, number % KEY_COUNT / 100);
   }
 
   private int sendUntilDecided(String method, int number) throws IOException, InterruptedException {

@@ -24,6 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 class HighWaterMarksIT {
   private static final long MAX_STALENESS_MILLIS = 2000;
 
+  /** The gateway, the booking node and the cache node each have one of the earlier hosts. */
+  private static final int STORE_HOST_INDEX = 3;
+
+  /** One port for each of the four hosts, three for each node, and three more for the replica. */
+  private static final int HOST_PORT_COUNT = 4 + 3 * 4 + 3;
+
   @TempDir private Path root;
   private final List<MarisolProcess> processes = new ArrayList<>();
 
@@ -46,6 +52,9 @@ class HighWaterMarksIT {
     replaceDirectory("old", "chain/data");
 
     assertRefused(startUp("chain", 1), 3, "has 5 bookings, and the high-water mark is 8");
+    assertThat(new LiveChain(root.resolve("chain/data")).runCommand(2, "restore"))
+        .contains("must be the --output of marisol up");
+    assertThat(root.resolve("chain/data")).isDirectoryNotContaining("glob:**.{json,lock}");
     assertThat(chain.runCommand(0, "restore")).contains("8 bookings");
     startServing("chain", 1);
     assertThat(new BookingClient(chain.directory()).listMissingBookings(8))
@@ -93,52 +102,88 @@ class HighWaterMarksIT {
     assertThat(refused.readOutput()).doesNotContain("store-0-2");
   }
 
-  /** Host 1 has the only replica, and returns as from an image of its whole disk. */
+  @Test
+  void markIncludesEveryBookingBeforeAStopUnderLoad() throws Exception {
+    MarisolProcess up = startServing("chain", 1);
+    BookingClient riders = new BookingClient(root.resolve("chain"));
+    riders.bookSeats(0, 20);
+    up.getHandle().destroy();
+    int acknowledgedCount = riders.bookUntilDisconnected(20);
+    assertThat(up.waitForExit()).isZero();
+
+    assertThat(readMarkedCount("chain")).isGreaterThanOrEqualTo(acknowledgedCount);
+  }
+
+  /**
+   * The last host has the only replica and no other node, and returns as from an image of its whole
+   * disk. The other tiers run throughout, so they have seen later terms and versions of the shard.
+   */
   @Test
   void otherHostRemembersWhatAnOldImageOfAHostLacks() throws Exception {
+    String storeName = Integer.toString(STORE_HOST_INDEX);
     try (PortLease ports = new PortLease()) {
-      int basePort = ports.acquirePorts(2 + 3 * 4);
-      MarisolProcess first = startHost(0, basePort);
-      MarisolProcess second = startHost(1, basePort);
-      first.waitForOutput("Serving");
-      second.waitForOutput("Serving");
+      int basePort = ports.acquirePorts(HOST_PORT_COUNT);
+      for (int hostIndex = 0; hostIndex <= STORE_HOST_INDEX; hostIndex++) {
+        startHost(hostIndex, basePort);
+      }
+      for (MarisolProcess host : processes) {
+        host.waitForOutput("Serving");
+      }
+      MarisolProcess storeHost = processes.get(STORE_HOST_INDEX);
+      LiveChain storeChain = new LiveChain(root.resolve(storeName));
       BookingClient riders = new BookingClient(root.resolve("0"));
       riders.bookSeats(0, 5);
-      waitForMark("1", 5);
-      replaceDirectory("1", "image");
-      riders.bookSeats(5, 8);
-      waitForMark("0", 8);
-      assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(9))).containsExactly(1, 0);
-      stopProcess(second);
-      replaceDirectory("image", "1");
+      waitForMark(storeName, 5);
+      replaceDirectory(storeName, "image");
+      // Each start adds a term, and the image gets only two starts.
+      for (int restart = 0; restart < 3; restart++) {
+        storeChain.injectFault(0, "restart store-0 --duration=1ms --wait");
+        riders.bookSeats(5 + restart, 6 + restart);
+      }
+      riders.bookSeats(8, 20);
+      waitForMark("0", 20);
+      assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(20)))
+          .containsExactly(1, 0);
+      stopProcess(storeHost);
+      replaceDirectory("image", storeName);
 
-      assertRefused(startHost(1, basePort), 3, "has 5 bookings, and the high-water mark is 8");
-      new LiveChain(root.resolve("1")).runCommand(0, "restore");
-      second = startHost(1, basePort);
-      second.waitForOutput("Serving");
+      assertRefused(
+          startHost(STORE_HOST_INDEX, basePort),
+          3,
+          "has 5 bookings, and the high-water mark is 20");
+      storeChain.runCommand(0, "restore");
+      storeHost = startHost(STORE_HOST_INDEX, basePort);
+      storeHost.waitForOutput("Serving");
       assertThat(riders.listMissingBookings(8)).containsExactly(5, 6, 7);
       waitForMark("0", 5);
 
-      // The cache node of host 0 has run throughout, and has seen later versions of the shard.
-      riders.bookSeats(9, 10);
-      Thread.sleep(MAX_STALENESS_MILLIS);
-      assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(9))).containsExactly(0, 1);
+      // These bookings share a key, and take the shard's version past the one before the restore.
+      for (int soldCount = 1; soldCount <= 20; soldCount++) {
+        int number = 20 + soldCount * BookingClient.KEY_COUNT;
+        riders.bookSeats(number, number + 1);
+        if (soldCount % 10 == 0) {
+          Thread.sleep(MAX_STALENESS_MILLIS);
+          assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(20)))
+              .containsExactly(0, soldCount);
+        }
+      }
 
-      stopProcess(second);
-      replaceDirectory("image", "1");
-      Path marksFile = root.resolve("1").resolve(ChainMarks.FILE_NAME);
+      stopProcess(storeHost);
+      replaceDirectory("image", storeName);
+      Path marksFile = root.resolve(storeName).resolve(ChainMarks.FILE_NAME);
       Files.writeString(
           marksFile, Files.readString(marksFile).replaceAll("(\"shard_id\" : )[0-9]+", "$11"));
-      assertRefused(startHost(1, basePort), 2, "directories of different chains");
+      assertRefused(startHost(STORE_HOST_INDEX, basePort), 2, "directories of different chains");
     }
+  }
+
+  private int readMarkedCount(String name) throws IOException {
+    return new ClusterData(root.resolve(name)).getMarks().getMark(0).bookingCount();
   }
 
   private void waitForMark(String name, int bookingCount) throws Exception {
     MarisolProcess.waitUntil(
-        "a mark of " + bookingCount,
-        () ->
-            new ClusterData(root.resolve(name)).getMarks().getMark(0).bookingCount()
-                == bookingCount);
+        "a mark of " + bookingCount, () -> readMarkedCount(name) == bookingCount);
   }
 
   private static void assertRefused(MarisolProcess up, int expectedStatus, String expectedMessage)
@@ -170,7 +215,9 @@ class HighWaterMarksIT {
     return startUp(
         Integer.toString(hostIndex),
         1,
-        "--hosts=127.0.0.1,127.0.0.1",
+        "--hosts=127.0.0.1" + ",127.0.0.1".repeat(STORE_HOST_INDEX),
+        // A stale entry must not expire before the test reads it.
+        "--set=cache.ttl=10m",
         "--bind=127.0.0.1",
         "--host-index=" + hostIndex,
         "--base-port=" + basePort);
