@@ -89,3 +89,17 @@ leader could commit nothing without it. While a replacement is uncommitted, a wi
 | A foreign directory's generations are ignored, the copy is paced, or admission needs a majority without the old machine | Each fails | Not run |
 
 The first pacing test could not fail, because the test transport throttled only requests and the copy travels in replies.
+
+## Checks
+
+After the last of these fixes, none of 6,600 new seeds with three replicas and 4,400 with five failed. That was before the changes to the learner's wait and to [slow syncs](store-slow-syncs-out-of-phase.md).
+The schedule has no foreign directories and no duplicates of one generation: only the model and `ReplacementTest` combine those with replacements.
+
+`check` makes 28 searches in 60 s on three cores. After the fix of the witness in its gate, these larger bounds held too. The other bounds of `check deep` were last searched before it.
+
+| replicas | spares | terms | restarts | also | million states |
+|---|---|---|---|---|---|
+| 3 | 2 | 2 | 3 | | 5.1 |
+| 3 | 2 | 2 | 2 | A duplicate | 3.2 |
+| 3 | 1 | 2 | 3 | An exclusion | 2.0 |
+| 5 | 1 | 1 | 4 | | 0.6 |
