@@ -16,7 +16,8 @@ now sets the cap.
 On real processes at 500 requests/s, the last six readings were 425 to 495, and 80% of their median was answered in full. `eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused` was expected to fail, and passes.
 
 With a `cpu_limit` fault, one seed's mean reading was 12% above the answered rate, because a saturated gateway also answers hedges twice. A saturated chain now advertises 95% of its answers.
-Another seed then read at most 824 while 3,790 were answered. A survey now sets the cap only if the gateways answer over 80% of what arrives.
+Another seed then read at most 824 while 3,790 were answered. I guessed that a low cap had latched, and a rule against that changed nothing. Most surveys had timed out on
+the throttled gateway's own report, and advertised 0. That report now has 2 s.
 
 ## Cost
 

@@ -35,7 +35,6 @@ final class CapacityAdvertiser {
 
   private static final int MAX_WAITER_COUNT = 1024;
   private static final double SATURATED_UTILIZATION = 0.95;
-  private static final double MIN_ANSWERED_SHARE = 0.8;
   private static final int MAX_BOOKING_SAMPLE_COUNT = 65_536;
   private static final int MAX_STORE_SAMPLE_COUNT = 16;
 
@@ -43,6 +42,7 @@ final class CapacityAdvertiser {
   private static final double MAX_CHANCE_RATIO = 1.25;
 
   private final Topology topology;
+  private final int ownIndex;
   private final EventLoop loop;
   private final Environment environment;
   private final CacheLayout caches;
@@ -62,7 +62,8 @@ final class CapacityAdvertiser {
   private double meanStoreCapacity;
   private int storeSampleCount;
 
-  CapacityAdvertiser(CacheLayout caches, Environment environment) {
+  CapacityAdvertiser(CacheLayout caches, int ownIndex, Environment environment) {
+    this.ownIndex = ownIndex;
     ChainSettings settings = caches.settings();
     this.topology = settings.topology();
     this.loop = environment.loop();
@@ -108,7 +109,7 @@ final class CapacityAdvertiser {
     }
     waiters.add(responder);
     if (waiters.size() == 1) {
-      new LoadSurvey(router, this::finishSurvey).start(clients);
+      new LoadSurvey(router, ownIndex, this::finishSurvey).start(clients);
     }
   }
 
@@ -122,10 +123,7 @@ final class CapacityAdvertiser {
               : SATURATED_UTILIZATION * survey.getAnswerRate();
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       // Nor may a survey without answers, in which the gateways were too busy to report.
-      // A throttled gateway can look half idle while it refuses most requests.
-      boolean isUnsaturated =
-          utilization < SATURATED_UTILIZATION
-              && survey.getAnswerRate() > MIN_ANSWERED_SHARE * survey.getArrivalRate();
+      boolean isUnsaturated = utilization < SATURATED_UTILIZATION;
       if (capacity > 0 && (isUnsaturated || !hasUnsaturatedSurvey)) {
         hasUnsaturatedSurvey = isUnsaturated;
         unsaturatedCapacity =

@@ -68,7 +68,7 @@ public final class GatewayService implements Service, CacheHolder {
 
     this.bookingTier = new BookingTierClient(settings, controls);
 
-    this.advertiser = new CapacityAdvertiser(controls.caches(), environment);
+    this.advertiser = new CapacityAdvertiser(controls.caches(), nodeIndex, environment);
     this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier));
     this.forwarder =
         controls.calls().hasBudget()

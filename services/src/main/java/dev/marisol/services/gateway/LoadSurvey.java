@@ -25,18 +25,23 @@ import java.util.stream.IntStream;
 final class LoadSurvey {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A throttled gateway would otherwise time out on its own report, and advertise 0. */
+  private static final long OWN_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
+
   /** Keys are hashed to booking nodes, so a few of them stand for all. */
   private static final int MAX_SAMPLED_BOOKING_NODES = 16;
 
   private final Topology topology;
   private final KeyRouter router;
+  private final int ownIndex;
   private final Consumer<LoadSurvey> onDone;
   private final LoadReport[] loads;
   private final Map<Integer, PopularityReport> popularityByNode = new TreeMap<>();
   private int openCount;
 
-  LoadSurvey(KeyRouter router, Consumer<LoadSurvey> onDone) {
+  LoadSurvey(KeyRouter router, int ownIndex, Consumer<LoadSurvey> onDone) {
     this.router = router;
+    this.ownIndex = ownIndex;
     this.topology = router.getTopology();
     this.onDone = onDone;
     this.loads = new LoadReport[topology.countSlots()];
@@ -55,11 +60,6 @@ final class LoadSurvey {
 
   double getAnswerRate() {
     return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum();
-  }
-
-  /** Returns the requests per second that reach the gateways, whatever becomes of them. */
-  double getArrivalRate() {
-    return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].arrivalRate()).sum();
   }
 
   /**
@@ -105,7 +105,7 @@ final class LoadSurvey {
     clients[nodeIndex].call(
         request,
         RequestContext.DEFAULT,
-        TIMEOUT_NANOS,
+        nodeIndex == ownIndex ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS,
         ReplyHandler.of(
             reply -> {
               if (reply instanceof LoadReport load) {
