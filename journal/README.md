@@ -6,33 +6,35 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 | topic | read first |
 |---|---|
-| The testbed as a whole | [One set of service classes for processes and simulation](runtime-seam.md); [Controls off: making the baseline honest](baseline.md); [What was taken from prior work](prior-work.md); [One fault model for both runtimes](fault-model.md); [Starting a run in the steady state](steady-start.md); [Riders that share no state](independent-riders.md); [Audit with a separate client and checker](audit.md); [Tuning the peer presets](peer-tuning.md) |
+| The testbed as a whole | [One set of service classes for processes and simulation](runtime-seam.md); [Controls off: making the baseline honest](baseline.md); [What was taken from prior work](prior-work.md); [One fault model for both runtimes](fault-model.md); [Starting a run in the steady state](steady-start.md); [Riders that share no state](independent-riders.md); [Audit with a separate client and checker](audit.md); [Tuning the peer presets](peer-tuning.md); [Tests on all cores](fast-tests.md) |
 | Speed and cost | [Where the time goes](where-the-time-goes.md); [The cost of a run](cost-of-a-run.md); [Event loop batching](event-loop-batching.md); [JVM options](jvm-options.md); [Keeping the generator on schedule](load-generator.md); [Simulation speed](simulation-speed.md); [HTTP/2 and the cost of a wake-up](http2.md) |
 | Admission and shedding in the chain | [Admission: decide on arrival, from predicted queue delay](admission.md); [Admission for an event loop](event-loop-admission.md); [What capacity to advertise](advertised-capacity.md); [Which loss in random incidents is avoidable](avoidable-loss.md); [Losses that another rule would avoid, and why each stays](loss-that-the-controls-accept.md); [Switching controls in a collapse](rescue.md) |
 | Retries, failover and the bound on store attempts | [One client stack, and the rules that earn a place in it](client-stack.md); [The bound on store attempts: check the windows, not a bank of credit](amplification-bound.md); [Failover: hold, hedge, and never probe with requests](failover.md); [Partial failures: judge nodes against their siblings, and fail over at the rider](partial-failures.md); [Deferred resends: probe with a budget, and keep one for the end](deferred-resends.md) |
-| The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |
+| The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [The edge cache](edge-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |
 | The gateway and connections | [Many, idle and stalled connections](connections.md); [Both ends prove the token](mutual-handshake.md) |
 | The store | [The start-up gate](store-start-up-gate.md); [A shard replaces the machine of a replica](store-replacing-a-replica.md); [Who decides on a repair, and where the replica goes](repair-without-a-coordinator.md); [Store elections](store-elections.md); [Foreign and forked data directories](store-foreign-directories.md); [Snapshots and the ledger](store-snapshots.md); [Moving leadership for the callers](store-leadership-transfer.md); [The CPU cost of replication](store-replication-cost.md) |
-| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md); [An outside check of saved bookings](outside-check-of-saved-bookings.md) |
+| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md) |
 | Verdicts and reports | [A checker that streams](checker.md); [Which late failures a fault excuses](exemptions.md); [A run ended before the relapse](relapse-after-one-ttl.md); [A lower bound on the loss](least-loss.md); [Explaining a collapse from its record](explanation.md); [The latency of a request without an answer](latency-of-unanswered-requests.md); [The route of an attempt](route-of-an-attempt.md) |
 | Simulation, sweep and search | [Every simulation pays for CPU, and a pass has a margin](cpu-margin.md); [CPU limits, real and simulated](cpu-limits.md); [The incident search](search.md); [Sweep: bisection and early stop](sweep.md) |
 | Scenarios | [Scenario loading](scenario-loading.md); [Fixed small forms in place of the shrinker](fixed-small-forms.md); [Any number outside a CSV file's table needs `rate_unit`](csv-numbers-outside-the-table.md) |
 | Load on a user's own service | [Running a user's own service](own-service.md); [A verdict on a user's service that can gate a release](release-gate.md); [Three false verdicts on a user's service](failures-that-are-not-overload.md) |
 | The library's cache and clients | [Moving the cache controls into the library](look-aside-cache.md); [Deadlines, retries and failover for RestClient](outgoing-http.md) |
-| The library's gate and adapters | [Admission for blocking services](worker-gate.md); [A concurrency limit that needs no size](adaptive-limit.md); [The cost of a permit](permit-cost.md) |
+| The library's gate and adapters | [A gate that learns from outcomes](gate-redesign.md); [Admission for blocking services](worker-gate.md); [A concurrency limit that needs no size](adaptive-limit.md); [The cost of a permit](permit-cost.md) |
 
 ## The testbed as a whole
 
 - [0.2.0 against 0.1.0](comparison-with-0.1.0.md)
 - [The redesign against its starting point](comparison-with-the-starting-point.md)
 - [Bugs that the last review of 0.4.0 left open](open-finds-of-the-last-review.md)
+- [An outside check of saved bookings](outside-check-of-saved-bookings.md)
+- [An outside check of the fixes to false verdicts](outside-check-of-verdicts.md)
 - [Seeded results could differ between processors](strict-math.md)
 
 ## Speed and cost
 
+- [A seeded stream for each group of keys](arrival-streams.md)
 - [What the fixes since 0.3.0 cost the default run](cost-of-the-fixes.md)
 - [The path of a request in the generator](generator-request-path.md)
-- [A seeded stream for each group of keys](arrival-streams.md)
 - [Millions of keys made a run invalid](key-tables-stalled-generator.md)
 - [The memory of long-lived nodes](node-memory.md)
 - [A run near a million requests/s did not finish](overloaded-run-ends-late.md)
@@ -42,6 +44,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A cost estimate that shed every booking](booking-cost-estimate.md)
 - [Bookings queued for a shard that was down](bookings-of-a-shard-that-is-down.md)
 - [The advertised capacity was too high for a restart of the booking tier](capacity-ignored-lost-popularity.md)
+- [The advertised capacity under a CPU quota](capacity-under-a-quota.md)
 - [An advertised capacity that did not recover](capacity-with-cpu-and-uneven-shards.md)
 - [A fresh chain shed bookings in its first second](cold-chain-sheds-bookings.md)
 - [Reads waited for CPU past `max_staleness`](cpu-queue-staleness.md)
@@ -61,6 +64,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Retries, failover and the bound on store attempts
 
+- [One debt limit for the bound on store attempts](amplification-debt-limit.md)
 - [A client that sent only batches earned no retry](batches-earned-no-retry.md)
 - [Delayed first attempts broke the bound on store attempts](delayed-first-attempts.md)
 - [Hedged bookings kept a shard full](hedged-bookings.md)
@@ -109,6 +113,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A second pause released held bookings ahead of their resets](second-pause-released-reset-bookings.md)
 - [Riders could reach the warm-up's trains](shadow-trains.md)
 - [A cache took separate bursts of a shared backlog for one overload](shared-backlog-shed-every-burst.md)
+- [Staleness is checked at the write](staleness-at-the-write.md)
 - [A caller whose clock had stood still had its requests expire for a minute](stalled-clock-expired-requests.md)
 - [Three documented responses did not reach the client](unreadable-limit-responses.md)
 - [A peer with another secret could fill the log](warning-rate.md)
@@ -152,7 +157,6 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Membership, hosts and live chains
 
-- [Scaling and draining without loss](scaling-without-loss.md)
 - [Commands on a running chain of an earlier release gave an obscure error](command-on-chain-of-earlier-release.md)
 - [A conflict ended `up` while another host was late](conflict-ended-up-early.md)
 - [Commands on a copy reached the original chain](copied-address-files.md)
@@ -178,6 +182,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A fault on a role without a holder hung, and fired later](role-fault-stayed-pending.md)
 - [`run` moved the directory of a live chain](run-moved-live-directory.md)
 - [Each `up` doubled the data on disk](saved-disk-copies.md)
+- [Scaling and draining without loss](scaling-without-loss.md)
 - [Several hosts without their files sold every seat again](shard-lost-on-every-host.md)
 - [`status` showed old states as present](status-showed-old-state.md)
 - [`up` deleted a user's files](up-deleted-user-files.md)
@@ -304,6 +309,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Open long polls defeated the limit of other routes](open-polls-hide-overload.md)
 - [A background route was shed last](priorities-across-routes.md)
 - [The starter answered valid requests to another servlet with 500](raw-path-of-another-servlet.md)
+- [A reset booking has an unknown outcome](reset-bookings-have-an-unknown-outcome.md)
 - [A priority's route did not match with its servlet's prefix](route-with-servlet-prefix.md)
 - [Two overloaded pools share one limit](separate-pools-share-a-limit.md)
 - [A shed inside an include gave status 200](shed-in-an-include.md)

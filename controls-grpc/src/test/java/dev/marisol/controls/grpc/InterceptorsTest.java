@@ -10,7 +10,6 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
-import dev.marisol.controls.admission.AdmissionRequest;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
@@ -61,7 +60,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,7 +68,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -247,9 +244,9 @@ class InterceptorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",10", "3600,10", "9,3"})
+  @CsvSource({",OK", "3600,OK", "9,RESOURCE_EXHAUSTED"})
   void openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll(
-      @Nullable Long deadlineSeconds, int expectedStartCount) throws Exception {
+      @Nullable Long deadlineSeconds, Status.Code expected) throws Exception {
     AtomicLong nowNanos = new AtomicLong();
     Scheduler steppedClock =
         new Scheduler() {
@@ -265,8 +262,7 @@ class InterceptorsTest {
         };
     stopServer();
     // On one thread, each handler has returned before the next call is admitted.
-    WorkerGate adaptive = WorkerGate.builder().scheduler(steppedClock).build();
-    startServer(adaptive, /* isDirect= */ true);
+    startServer(WorkerGate.builder().scheduler(steppedClock).build(), /* isDirect= */ true);
     CallOptions options =
         deadlineSeconds == null
             ? CallOptions.DEFAULT
@@ -279,12 +275,10 @@ class InterceptorsTest {
       seenContexts.take();
     }
 
-    // A stalled method runs four probes, of which the last call is one.
-    AdmissionRequest request =
-        new AdmissionRequest(RequestContext.DEFAULT, UNARY.getFullMethodName(), 0);
-    assertThat(
-            Stream.generate(() -> adaptive.tryAcquire(request)).limit(10).filter(Objects::nonNull))
-        .hasSize(expectedStartCount);
+    Throwable failure = catchThrowable(sendRequest("reply")::get);
+
+    assertThat(failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode())
+        .isEqualTo(expected);
   }
 
   @Test

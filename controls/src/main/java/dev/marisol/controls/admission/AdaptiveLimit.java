@@ -1,341 +1,389 @@
 package dev.marisol.controls.admission;
 
-import dev.marisol.controls.Priority;
-import dev.marisol.controls.admission.LimitTrial.Verdict;
-import java.util.Collection;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a limit from latencies and outcomes. docs/library-gate.md has a worked example, and
- * journal/gate-redesign.md the measurements behind each rule.
+ * The concurrency limit of a gate. Not thread-safe. See journal/adaptive-limit.md.
  *
- * <ol>
- *   <li>There is no limit until twice as many requests run as the throughput needs.
- *   <li>A {@link LimitTrial} then halves the concurrency, which delays requests but sheds none. If
- *       latency does not fall, the service is healthy and its latency is the new baseline.
- *   <li>If latency falls, a {@link LimitTracker} adjusts the limit, and the queue sheds the excess.
- *   <li>Independently, a route whose {@link FailureBreaker} is open runs only a few probes.
- * </ol>
+ * <p>It stays at its initial value until a detector finds contention. The new limit is provisional
+ * until a {@link LimitVerifier} confirms it. While it holds requests back, it tries a higher or
+ * lower value and compares the latencies in a sign test. The lower of the two is kept only if
+ * latency rose about as much as concurrency, which by Little's law means that throughput did not.
+ * It is also kept if the higher one makes requests run past their timeout. There is no baseline
+ * latency that could drift.
  */
-final class AdaptiveLimit implements LimitEstimator {
-  /**
-   * An overload ends once no request has met the limit for this long, or a quarter of its length.
-   */
-  private static final long OVERLOAD_END_NANOS = 500_000_000;
+final class AdaptiveLimit {
+  private static final double MIN_STEP = 1.2;
+  private static final double MAX_STEP = 2;
 
-  /** For this long, an overload rests on the evidence of one trial. */
-  private static final long YOUNG_OVERLOAD_NANOS = 5_000_000_000L;
+  /** A round is the requests that start at the limit: this many, and at least the limit. */
+  private static final int MIN_ROUND_SIZE = 12;
 
-  /** A trial is abandoned once no request has met its limit for this long, and two latencies. */
-  private static final long TRIAL_IDLE_NANOS = 1_000_000_000;
+  private static final long MIN_ROUND_NANOS = 50_000_000;
+  private static final int RECENT_ROUNDS = 3;
+  private static final int MAX_TRIAL_ROUNDS = 6;
+  private static final int MAX_BASELINE_ROUNDS = 24;
 
-  /** After an overload, its limit delays requests for this long, in case the overload returns. */
-  private static final long LIMIT_MEMORY_NANOS = 60_000_000_000L;
+  /** In standard deviations: the score that ends a trial early, and the least that is evidence. */
+  private static final double DECISIVE_SCORE = 2;
 
-  /** A trial lowers the concurrency to at most this share, even if the throughput needs more. */
-  private static final double MAX_TRIAL_SHARE = 0.75;
+  private static final double MIN_SCORE = 1.2;
 
-  /** An inconclusive trial raises a baseline by at most this factor. */
-  private static final double MAX_INCONCLUSIVE_RISE = 1.25;
+  /** A limit is too high if more of its requests run past their timeout. */
+  static final double MAX_LATE_SHARE = 0.5;
 
-  /** The probes of all failing routes together, unless their usual concurrency allows more. */
-  private static final int PROBE_COUNT = 4;
+  /** So is one at which that share exceeds a lower limit's by this much. */
+  private static final double LATE_SHARE_MARGIN = 0.25;
 
-  /** Bounds the cost of a route of which almost no request succeeds. */
-  private static final double MIN_SUCCESS_SHARE = 0.1;
+  /** A limit that no request has reached for this long returns to its initial value. */
+  private static final long EXPIRY_NANOS = 30_000_000_000L;
 
   private final ConcurrencyLimit bounds;
-  private final long defaultTimeoutNanos;
-  private final LoadMonitor monitor;
-  private final Consumer<Sample> overdueListener = this::recordOverdue;
+  private final ContentionDetector detector = new ContentionDetector();
+  private final BacklogDetector backlogDetector = new BacklogDetector();
+  private final SurgeDetector surgeDetector = new SurgeDetector();
+  private final LimitVerifier verifier = new LimitVerifier();
+  private final List<LatencySample> baseline = new ArrayList<>();
+  private final List<LatencySample> trial = new ArrayList<>();
+  private final SlowStart slowStart;
+  private final Runnable searchListener;
+  private int limit;
+  private int baselineLimit;
 
-  /** With a configured initial limit there is always a limit, on every route, and no trial. */
-  private final boolean isAlwaysLimited;
+  /** The limit that returns if the verifier refutes a provisional one, or else 0. */
+  private int fallbackLimit;
 
-  private @Nullable LimitTrial trial;
-  private @Nullable LimitTracker tracker;
+  /** The limit that {@link #suspendLimit} has lifted, until it would have expired, or else 0. */
+  private int suspendedLimit;
 
-  /** Whether requests over the limit may be shed. */
-  private boolean isShedding;
+  /** Its fallback, so that it returns as provisional if it was. */
+  private int suspendedFallbackLimit;
 
-  /** Whether the current trial repeats one in which latency was rising. */
-  private boolean wasRising;
+  /** The route whose use of the server's threads caused the provisional limit, if one did. */
+  private @Nullable Partition blockingPartition;
 
-  /** Whether a request has met the limit since the last update. */
-  private boolean isSaturated;
+  private double step = MIN_STEP;
+  private boolean isRising = true;
+  private long reachedNanos;
+  private int baselineRoundCount = 1;
+  private int roundCount;
+  private int roundSize;
+  private long roundStartNanos;
+  private long roundNanos;
 
-  /** Whether other requests than background work are delayed. That work then does not start. */
-  private boolean isForegroundDelayed;
-
-  private int failingRouteCount;
-  private long updateNanos;
-
-  /** When a request last met the limit, in a trial or an overload. */
-  private long saturationNanos;
-
-  private long overloadStartNanos;
-
-  /** {@code routes} is a live view of the gate's routes. */
-  AdaptiveLimit(
-      ConcurrencyLimit bounds,
-      long defaultTimeoutNanos,
-      Collection<RouteLoad> routes,
-      long nowNanos) {
+  /** {@code searchListener} runs whenever a detector sets a limit. */
+  AdaptiveLimit(ConcurrencyLimit bounds, Runnable searchListener, long nowNanos) {
+    this.searchListener = searchListener;
     this.bounds = bounds;
-    this.defaultTimeoutNanos = defaultTimeoutNanos;
-    this.monitor = new LoadMonitor(routes);
-    this.isAlwaysLimited = bounds.initial() < bounds.max();
-    this.updateNanos = nowNanos;
-    if (isAlwaysLimited) {
-      beginOverload(bounds.initial());
+    this.limit = bounds.initial();
+    this.baselineLimit = limit;
+    this.reachedNanos = nowNanos;
+    this.slowStart = new SlowStart(nowNanos);
+  }
+
+  int getLimit() {
+    return Math.min(limit, Math.min(verifier.getLimit(), slowStart.getLimit()));
+  }
+
+  boolean isProvisional() {
+    return fallbackLimit > 0 || slowStart.isRunning();
+  }
+
+  int getFallbackLimit() {
+    return Math.max(fallbackLimit, limit);
+  }
+
+  /** If this returns true, call {@link #endSlowStart} after {@link SlowStart#DURATION_NANOS}. */
+  boolean tryBeginSlowStart(long serverQueueNanos, int runningCount, long nowNanos) {
+    return !bounds.isFixed()
+        && runningCount < limit
+        && slowStart.tryBegin(serverQueueNanos, runningCount, nowNanos);
+  }
+
+  void endSlowStart(int runningCount, long nowNanos) {
+    if (slowStart.hasCollapsed(runningCount)) {
+      recordContention(SlowStart.SEARCH_CONCURRENCY, nowNanos);
+      if (isVerificationDue(runningCount)) {
+        verifier.startExperiment(bounds.min(), limit, nowNanos);
+      }
     }
+    slowStart.removeLimit();
   }
 
-  @Override
-  public int getLimit() {
-    int limit =
-        trial != null ? trial.getLimit() : tracker != null ? tracker.getLimit() : bounds.max();
-    return Math.max(bounds.min(), Math.min(bounds.max(), limit));
+  private boolean isVerificationDue(int runningCount) {
+    return fallbackLimit > 0 && !verifier.isRunning() && runningCount >= limit;
   }
 
-  @Override
-  public Decision decideStart(RouteLoad route, Priority priority) {
-    if (route.breaker.isOpen()) {
-      return route.countedCount < getProbeLimit(route) ? Decision.START : Decision.QUEUE;
+  void recordCompletion(LatencySample sample, int runningCount, long nowNanos) {
+    sample.partition.kneeEstimator.scorePair(sample, nowNanos);
+    verifier.recordCompletion(nowNanos);
+    slowStart.recordCompletion(nowNanos);
+    verifyLimit(nowNanos);
+    if (suspendedLimit > 0
+        && !(sample.isAsynchronous && sample.partition.wasAbsentFromOverload)
+        && sample.partition.delayDetector.isRepeatedlyDelayed()) {
+      resumeLimit(nowNanos);
     }
-    route.isBackground = priority.equals(Priority.BACKGROUND);
-    if (route.isBackground && isForegroundDelayed) {
-      return Decision.QUEUE;
-    }
-    if (!(route.isLimited || route.isBackground) || monitor.getLimitedCount() < getLimit()) {
-      return Decision.START;
-    }
-    isSaturated = true;
-    return isShedding ? Decision.QUEUE : Decision.DELAY;
+    recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
+    startVerificationIfDue(sample.partition, runningCount, nowNanos);
   }
 
-  private int getProbeLimit(RouteLoad route) {
-    int share = Math.max(bounds.min(), PROBE_COUNT / Math.max(1, failingRouteCount));
-    return Math.max(share, (int) (route.usualConcurrency / 2));
-  }
-
-  @Override
-  public void recordStart(Sample sample) {
-    if (isAlwaysLimited) {
-      monitor.setLimited(sample.route, true);
-    }
-    monitor.recordStart(sample);
-    if (trial != null && sample.route.isLimited) {
-      trial.recordStart(sample, monitor.getLimitedCount());
-    }
-  }
-
-  @Override
-  public void recordEnd(Sample sample) {
-    monitor.recordEnd(sample, updateNanos);
-    boolean wasOpen = sample.route.breaker.isOpen();
-    sample.route.breaker.recordEnd(sample, updateNanos);
-    followBreaker(sample, wasOpen);
-  }
-
-  private void recordOverdue(Sample sample) {
-    boolean wasOpen = sample.route.breaker.isOpen();
-    sample.route.breaker.recordOverdue(sample, updateNanos);
-    followBreaker(sample, wasOpen);
-  }
-
-  /** Moves a route out of the shared limit when its breaker opens, and back when it closes. */
-  private void followBreaker(Sample sample, boolean wasOpen) {
-    RouteLoad route = sample.route;
-    if (route.breaker.isOpen() == wasOpen) {
+  void recordStart(LatencySample sample) {
+    if (bounds.isFixed()) {
       return;
     }
-    failingRouteCount += wasOpen ? -1 : 1;
-    double toleratedShare = route.breaker.getToleratedShare();
-    if (!wasOpen) {
-      monitor.setLimited(route, false);
-      if (trial != null) {
-        removeLimit();
+    detector.addSample(sample);
+    sample.partition.kneeEstimator.recordStart(sample);
+    long nowNanos = sample.startNanos;
+    recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
+    recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
+    recordContention(backlogDetector.recordStart(sample), nowNanos);
+    recordContention(surgeDetector.recordStart(sample), nowNanos);
+    verifier.recordStart(sample);
+    startVerificationIfDue(sample.partition, sample.concurrency, nowNanos);
+    // A raised limit that ends the queue may only have moved it into the service, so it is judged
+    // once half of the increase is in use.
+    if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
+      reachedNanos = sample.startNanos;
+      extendRound(sample);
+    } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && isLowered()) {
+      endVerification();
+      restartBaseline(bounds.initial(), 1);
+    }
+    if (suspendedLimit > 0 && sample.concurrency >= suspendedLimit) {
+      reachedNanos = nowNanos;
+    } else if (nowNanos - reachedNanos > EXPIRY_NANOS) {
+      suspendedLimit = 0;
+    }
+  }
+
+  /** Returns whether a detector has set a limit that is in force. */
+  boolean isLowered() {
+    return limit < bounds.initial();
+  }
+
+  /** Lifts the limit until a route is delayed, other than one of possible long polls. */
+  void suspendLimit() {
+    suspendedLimit = baselineLimit;
+    suspendedFallbackLimit = fallbackLimit;
+    endVerification();
+    restartBaseline(bounds.initial(), 1);
+  }
+
+  private void resumeLimit(long nowNanos) {
+    fallbackLimit = suspendedFallbackLimit;
+    startSearch(suspendedLimit, nowNanos);
+  }
+
+  /** A provisional limit is verified as soon as it can hold a request back. */
+  private void startVerificationIfDue(Partition partition, int runningCount, long nowNanos) {
+    if (isVerificationDue(runningCount)) {
+      if (partition.kneeEstimator.findKnee() > 0) {
+        // A knee compares nearly simultaneous requests, so a slowdown rarely causes one.
+        endVerification();
+      } else {
+        verifier.startExperiment(bounds.min(), limit, nowNanos);
       }
-    } else if (toleratedShare > 0) {
-      // The time of the tolerated failures is from now on part of the cost of a success.
-      double failedNanos = toleratedShare * Math.min(sample.activeNanos, sample.timeoutNanos);
-      route.setBaseline(
-          route.baselineNanos + failedNanos / Math.max(MIN_SUCCESS_SHARE, 1 - toleratedShare));
+    }
+  }
+
+  /** An experiment must end even if no request completes. */
+  void recordExpiredWaiter(long nowNanos) {
+    verifier.recordExpiredWaiter();
+    verifyLimit(nowNanos);
+  }
+
+  /** Confirms or withdraws a provisional limit, if the verifier has a result. */
+  private void verifyLimit(long nowNanos) {
+    LimitVerifier.Result result = verifier.evaluateExperiment(nowNanos);
+    if (result == LimitVerifier.Result.REFUTED) {
+      restartBaseline(fallbackLimit, 1);
+      if (blockingPartition != null) {
+        blockingPartition.recordNoContention();
+      }
+    }
+    if (result != LimitVerifier.Result.PENDING) {
+      endVerification();
+    }
+  }
+
+  private void endVerification() {
+    fallbackLimit = 0;
+    blockingPartition = null;
+    verifier.endExperiment();
+  }
+
+  /** Sets a provisional limit, unless {@code concurrency} is 0 or near the present limit. */
+  void recordContention(int concurrency, long nowNanos) {
+    if (suspendedLimit > 0 && concurrency > suspendedLimit) {
+      // That concurrency includes the polls.
+      resumeLimit(nowNanos);
+    } else if (concurrency > 0 && MAX_STEP * concurrency < limit) {
+      fallbackLimit = Math.max(fallbackLimit, limit);
+      // The first limit errs on the high side, where it costs only latency.
+      startSearch(MIN_STEP * concurrency + 2, nowNanos);
+    }
+  }
+
+  /**
+   * Records that fast requests have used up the server's threads. That may be contention too, which
+   * the detector misses if the scheduler starves a few of them and not the others.
+   */
+  void recordFullServer(Partition partition, int runningCount, long nowNanos) {
+    if (!bounds.isFixed() && runningCount < getLimit() && !verifier.isRunning()) {
+      fallbackLimit = Math.max(fallbackLimit, limit);
+      blockingPartition = partition;
+      startSearch(runningCount / (MAX_STEP * MAX_STEP), nowNanos);
+    }
+  }
+
+  private void startSearch(double firstLimit, long nowNanos) {
+    restartBaseline(clampLimit(firstLimit), 1);
+    suspendedLimit = 0;
+    searchListener.run();
+    step = Math.sqrt(MAX_STEP);
+    isRising = false;
+    reachedNanos = nowNanos;
+  }
+
+  private void extendRound(LatencySample sample) {
+    (limit == baselineLimit ? baseline : trial).add(sample);
+    if (roundSize++ == 0) {
+      roundStartNanos = sample.startNanos;
+      roundNanos = MIN_ROUND_NANOS;
+    }
+    if (sample.partition.limitedNanos - roundStartNanos >= 0) {
+      // A fast route's latency fluctuates over the service time of the slowest.
+      roundNanos = Math.max(roundNanos, sample.partition.controller.getServiceTimeNanos());
+    }
+    if (roundSize >= Math.max(MIN_ROUND_SIZE, limit)
+        && sample.startNanos - roundStartNanos >= roundNanos) {
+      roundSize = 0;
+      roundCount++;
+      if (limit != baselineLimit) {
+        evaluateTrial(sample.startNanos);
+      } else {
+        evaluateBaseline(sample.startNanos);
+      }
+    }
+  }
+
+  private void evaluateBaseline(long nowNanos) {
+    int oldCount = Math.max(0, baseline.size() - RECENT_ROUNDS * Math.max(MIN_ROUND_SIZE, limit));
+    if (LatencySample.computeLateShare(baseline.subList(oldCount, baseline.size()), nowNanos)
+        > MAX_LATE_SHARE) {
+      baseline.subList(0, oldCount).clear();
+      isRising = false;
+      step = MAX_STEP;
+      startTrial();
+    } else if (roundCount >= baselineRoundCount) {
+      startTrial();
+    }
+  }
+
+  private void startTrial() {
+    isRising = limit == bounds.min() || (isRising && limit < bounds.max());
+    limit =
+        clampLimit(
+            isRising
+                ? Math.max(limit + 1.0, limit * step)
+                : Math.min(limit - 1.0, limit / Math.min(step, Math.sqrt(MAX_STEP))));
+    trial.clear();
+    roundCount = 0;
+  }
+
+  private void evaluateTrial(long nowNanos) {
+    double blockScore = computeScore(LatencySample.BLOCK_SIZE, nowNanos);
+    double singleScore = computeScore(1, nowNanos);
+    double score = blockScore > MIN_SCORE ? Math.max(blockScore, singleScore) : singleScore;
+    double highLateShare = LatencySample.computeLateShare(isRising ? trial : baseline, nowNanos);
+    double lowLateShare = LatencySample.computeLateShare(isRising ? baseline : trial, nowNanos);
+    if (highLateShare > MAX_LATE_SHARE || highLateShare - lowLateShare > LATE_SHARE_MARGIN) {
+      score = DECISIVE_SCORE;
+    } else if (highLateShare > LATE_SHARE_MARGIN) {
+      score = Math.max(0, score); // The higher limit is not accepted early.
+    }
+    boolean isDecisive = Math.abs(score) >= DECISIVE_SCORE;
+    if (!isDecisive && roundCount < MAX_TRIAL_ROUNDS) {
+      return;
+    }
+    boolean isContended = score > MIN_SCORE;
+    if (isContended == isRising) {
+      step = Math.max(MIN_STEP, Math.sqrt(step));
+      isRising = !isRising;
+      restartBaseline(baselineLimit, Math.min(MAX_BASELINE_ROUNDS, 3 * baselineRoundCount));
     } else {
-      // The overload that caused the failures may last, so the route resumes under a limit.
-      int sharedLimit = monitor.limitedRoutes.isEmpty() ? 0 : getLimit();
-      beginOverload(sharedLimit + 2 * getProbeLimit(route));
-      overloadStartNanos -= YOUNG_OVERLOAD_NANOS;
-      monitor.setLimited(route, true);
+      step = isDecisive ? Math.min(MAX_STEP, step * Math.sqrt(step)) : step;
+      restartBaseline(limit, 1);
+      baseline.addAll(trial);
+      startTrial();
     }
   }
 
-  @Override
-  public void recordFullServer() {
-    if (trial != null) {
-      trial.markUrgent();
-    }
+  private void restartBaseline(int newLimit, int newRoundCount) {
+    limit = newLimit;
+    baselineLimit = newLimit;
+    baselineRoundCount = newRoundCount;
+    baseline.clear();
+    roundCount = 0;
+    roundSize = 0;
   }
 
-  @Override
-  public long getUpdateIntervalNanos() {
-    return monitor.getUpdateIntervalNanos();
+  private int clampLimit(double value) {
+    return (int) Math.max(bounds.min(), Math.min(bounds.max(), Math.round(value)));
   }
 
-  @Override
-  public double getTrialLatencyNanos() {
-    return trial == null ? Double.POSITIVE_INFINITY : trial.getLatencyNanos();
-  }
-
-  @Override
-  public void updateLimit(long nowNanos) {
-    long elapsedNanos = nowNanos - updateNanos;
-    if (elapsedNanos < monitor.getUpdateIntervalNanos()) {
-      return;
-    }
-    updateNanos = nowNanos;
-    monitor.measureRequests(overdueListener, nowNanos);
-    isForegroundDelayed = monitor.hasExcess(route -> !route.isBackground);
-    if (trial != null) {
-      continueTrial(trial);
-    } else if (!isShedding && monitor.hasExcess(route -> true)) {
-      beginTrial();
-    } else if (tracker != null) {
-      continueTracking(tracker);
-    }
-    isSaturated = false;
-    for (RouteLoad route : monitor.routes) {
-      boolean isHeld = route.isLimited && (isShedding || trial != null);
-      route.advanceTime(elapsedNanos, !isHeld && !route.breaker.isOpen(), nowNanos);
-    }
-  }
-
-  private void beginTrial() {
-    beginTrial(/* isRepeated= */ false, /* isUrgent= */ false);
-  }
-
-  private void beginTrial(boolean isRepeated, boolean isUrgent) {
-    wasRising = isRepeated;
-    monitor.resetDelay();
-    monitor.selectLimitedRoutes(wasRising);
-    // A route that is not delayed itself keeps the slots that its throughput needs.
-    int runningCount = monitor.getLimitedCount();
-    double usefulCount =
-        monitor.limitedRoutes.stream().mapToDouble(RouteLoad::getUsefulConcurrency).sum();
-    int limit =
-        Math.max(runningCount / 2, (int) Math.min(MAX_TRIAL_SHARE * runningCount, usefulCount));
-    trial =
-        new LimitTrial(
-            Math.max(1, limit),
-            monitor.listLimitedSamples(),
-            monitor.listRecentSamples(),
-            updateNanos);
-    if (isUrgent) {
-      trial.markUrgent();
-    }
-    isShedding = isUrgent;
-    saturationNanos = updateNanos;
-  }
-
-  private void continueTrial(LimitTrial current) {
-    monitor.selectLimitedRoutes(wasRising);
-    saturationNanos = isSaturated ? updateNanos : saturationNanos;
-    Verdict verdict = current.findVerdict(updateNanos);
-    double latencyNanos = current.getLatencyNanos();
-    switch (verdict) {
-      case UNDECIDED -> awaitVerdict(current);
-      case OVERLOADED -> {
-        LimitTracker next = beginOverload(findFirstLimit(current));
-        if (current.adoptSlowdowns()) {
-          next.beginMeasurement(
-              LoadMonitor.MIN_EXCESS_COUNT); // The new baseline may include a queue.
-        }
-      }
-      case HEALTHY, INCONCLUSIVE -> {
-        current.adoptBaselines(
-            verdict == Verdict.HEALTHY ? Double.POSITIVE_INFINITY : MAX_INCONCLUSIVE_RISE);
-        removeLimit();
-      }
-      case RISING -> {
-        if (latencyNanos <= LoadMonitor.SLOW_ROUTE_NANOS) {
-          // Starting all delayed requests lets the next trial delay new ones for their full time.
-          removeLimit();
-        } else {
-          // Without deadlines, no request is ever late, so a latency that keeps rising is the sign.
-          boolean isUrgent =
-              wasRising && latencyNanos > 1.5 * defaultTimeoutNanos && !current.hasDeadlines();
-          beginTrial(/* isRepeated= */ true, isUrgent);
-        }
+  /**
+   * Returns by how many standard deviations the pairs in which latency rose enough outnumber the
+   * others. Partitions that the limit did not hold back are left out.
+   */
+  private double computeScore(int blockSize, long nowNanos) {
+    Map<Partition, List<LatencySample>> lowGroups =
+        LatencySample.groupByPartition(isRising ? baseline : trial);
+    Map<Partition, List<LatencySample>> highGroups =
+        LatencySample.groupByPartition(isRising ? trial : baseline);
+    highGroups.keySet().removeIf(key -> key.limitedNanos - baseline.get(0).startNanos < 0);
+    double elasticity =
+        getMinElasticity(
+            highGroups.keySet().stream()
+                .mapToLong(partition -> partition.controller.getServiceTimeNanos())
+                .max()
+                .orElse(0));
+    int risingCount = 0;
+    int otherCount = 0;
+    for (Map.Entry<Partition, List<LatencySample>> entry : highGroups.entrySet()) {
+      List<LatencySample> highGroup =
+          LatencySample.findSlowest(entry.getValue(), blockSize, nowNanos);
+      List<LatencySample> lowGroup =
+          LatencySample.findSlowest(
+              lowGroups.getOrDefault(entry.getKey(), List.of()), blockSize, nowNanos);
+      double meanNanos =
+          lowGroup.stream()
+              .mapToLong(sample -> sample.latencyNanos)
+              .filter(nanos -> nanos >= 0)
+              .average()
+              .orElse(0);
+      long pairCount = Math.min(lowGroup.size(), highGroup.size());
+      for (long index = 0; index < pairCount; index++) {
+        LatencySample low = lowGroup.get((int) (index * lowGroup.size() / pairCount));
+        LatencySample high = highGroup.get((int) (index * highGroup.size() / pairCount));
+        double riseNanos = meanNanos * low.computeRise(high, elasticity);
+        risingCount += high.isSlowerThan(low, riseNanos, nowNanos) ? 1 : 0;
+        otherCount += low.isSlowerThan(high, -riseNanos, nowNanos) ? 1 : 0;
       }
     }
+    return (risingCount - otherCount) / Math.sqrt(Math.max(1, risingCount + otherCount));
   }
 
-  private void awaitVerdict(LimitTrial current) {
-    isShedding = current.isUrgent();
-    boolean isLong = current.getLatencyNanos() > 3 * LoadMonitor.SLOW_ROUTE_NANOS;
-    if (!isShedding && isLong && monitor.hasExcess(route -> !route.isLimited)) {
-      // A trial of long polls lasts long, and must not hide the overload of a faster route.
-      for (RouteLoad route : monitor.limitedRoutes) {
-        route.setBaseline(Math.max(route.baselineNanos, 2 * route.getMeanAgeNanos()));
-      }
-      removeLimit();
-    } else if (updateNanos - saturationNanos
-        >= Math.max(TRIAL_IDLE_NANOS, 2 * current.getLatencyNanos())) {
-      removeLimit();
-    }
-  }
-
-  /** Returns the trial's limit, or a lower one if that would still leave a long internal queue. */
-  private double findFirstLimit(LimitTrial ended) {
-    double targetNanos = LoadMonitor.SLOW_ROUTE_NANOS;
-    for (RouteLoad route : monitor.limitedRoutes) {
-      targetNanos = Math.max(targetNanos, route.baselineNanos);
-    }
-    double targetLimit = ended.getLimit() * targetNanos / (ended.getLatencyNanos() / 2);
-    return Math.min(ended.getLimit(), Math.max(LoadMonitor.MIN_EXCESS_COUNT, targetLimit));
-  }
-
-  private LimitTracker beginOverload(double limit) {
-    trial = null;
-    tracker = new LimitTracker(limit, updateNanos);
-    isShedding = true;
-    saturationNanos = updateNanos;
-    overloadStartNanos = updateNanos;
-    return tracker;
-  }
-
-  private void continueTracking(LimitTracker current) {
-    boolean isYoung = updateNanos - overloadStartNanos < YOUNG_OVERLOAD_NANOS;
-    if (isShedding) {
-      monitor.addDelayedRoutes();
-    }
-    boolean isDraining = monitor.getLimitedCount() > getLimit();
-    current.updateLimit(monitor.limitedRoutes, isDraining, isSaturated, isShedding, updateNanos);
-    if (isAlwaysLimited) {
-      return;
-    }
-    if (isShedding
-        && isYoung
-        && (current.hasSlowed() || monitor.hasExcess(route -> !route.isLimited))) {
-      // The trial may have seen a brief queue, and something has become slower since then.
-      beginTrial();
-    } else if (isShedding) {
-      saturationNanos = isSaturated && current.isSaturated() ? updateNanos : saturationNanos;
-      long endNanos = Math.min(OVERLOAD_END_NANOS, (saturationNanos - overloadStartNanos) / 4);
-      isShedding = updateNanos - saturationNanos <= endNanos;
-    } else if (isSaturated && current.hasInternalQueue()) {
-      beginTrial();
-    } else if (updateNanos - saturationNanos > LIMIT_MEMORY_NANOS) {
-      removeLimit();
-    }
-  }
-
-  private void removeLimit() {
-    trial = null;
-    tracker = null;
-    isShedding = false;
-    monitor.routes.forEach(route -> monitor.setLimited(route, false));
+  /**
+   * Returns the rise of log latency over that of log concurrency that counts as contention. At 1,
+   * throughput stays the same. Spare concurrency absorbs bursts, so a fast service keeps what it
+   * has unless throughput falls, but gains more only if throughput rises.
+   */
+  private double getMinElasticity(long latencyNanos) {
+    return Math.max(0.5, Math.min(isRising ? 0.7 : 1.2, 1.2 - latencyNanos / 2e8));
   }
 }

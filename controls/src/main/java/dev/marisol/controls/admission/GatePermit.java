@@ -1,115 +1,60 @@
 package dev.marisol.controls.admission;
 
-import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.Timer;
-import dev.marisol.controls.admission.Sample.Outcome;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A request in a {@link GateQueue}, whose lock guards the fields that are not volatile. */
-final class GatePermit implements Permit {
-  /** The rank of a task whose submitter holds a permit, above every priority. */
-  static final int TASK_RANK = 256;
+/** One request in a gate. Its mutable fields are guarded by the lock of its {@link GateQueue}. */
+final class GatePermit extends SharedPermit {
+  enum State {
+    WAITING,
+    RUNNING,
+    RELEASED
+  }
 
-  final GateQueue queue;
-  final RouteQueue route;
+  final Partition partition;
+  final Priority priority;
+  final Deadline deadline;
   final AdmissionRequest request;
   final long arrivalNanos;
+  final CompletableFuture<Permit> decision = new RequestFuture<>();
 
-  /** The task that submitted this request's task, or null. It may acquire a permit later. */
-  final CurrentPermit.@Nullable Task submitter;
+  State state = State.WAITING;
 
-  /** A higher rank starts first. */
-  final int rank;
+  /** A refusal while the request is deferred. It does not change once the request has started. */
+  Permit controllerPermit;
 
-  /** Completes when a waiting request starts or is shed. Null if it never waited. */
-  @Nullable CompletableFuture<Permit> decision;
+  @Nullable Timer expiryTimer;
+  @Nullable LatencySample sample;
 
-  @Nullable Timer timer;
-  boolean isWaiting;
-
-  /** Null until the request starts. */
-  volatile @Nullable Sample sample;
-
-  volatile boolean isReleased;
-
-  /** The permit of an outer gate, which is paused until this one is released. */
-  volatile Permit pausedPermit = UntrackedPermit.GRANTED;
-
-  /** The number of open scopes of {@link CurrentPermit#lend}. */
-  int lendCount;
-
-  /** The task that runs in this permit's slot, or null. */
-  @Nullable GatePermit borrower;
-
-  /** The permit in whose slot this task runs, or null. */
-  @Nullable GatePermit lender;
+  /** While above 0, the request is inside another gate and holds no worker of this one. */
+  int suspensionCount;
 
   GatePermit(
       GateQueue queue,
-      RouteQueue route,
+      Partition partition,
+      Permit controllerPermit,
       AdmissionRequest request,
-      CurrentPermit.@Nullable Task submitter,
       long arrivalNanos) {
-    this.queue = queue;
-    this.route = route;
+    super(queue, /* depth= */ 0, arrivalNanos);
+    this.partition = partition;
+    this.controllerPermit = controllerPermit;
+    this.priority = request.context().priority();
+    this.deadline = request.context().deadline();
     this.request = request;
-    this.submitter = submitter;
     this.arrivalNanos = arrivalNanos;
-    this.rank = listSubmitterPermits().isEmpty() ? request.context().priority().level() : TASK_RANK;
-  }
-
-  /** Returns the permits of this gate that the task's submitters hold now, nearest first. */
-  List<GatePermit> listSubmitterPermits() {
-    return submitter == null ? List.of() : submitter.listChainPermits(queue);
-  }
-
-  RequestContext getContext() {
-    return request.context();
-  }
-
-  @Override
-  public @Nullable ShedReason getShedReason() {
-    return null;
   }
 
   @Override
   public boolean isProbe() {
-    return false;
+    return controllerPermit.isProbe();
   }
 
   @Override
-  public void start() {}
-
-  @Override
-  public void pause() {
-    Sample started = sample;
-    if (started != null) {
-      started.beginPause(queue.scheduler.nanoTime());
-    }
-  }
-
-  @Override
-  public void resume() {
-    Sample started = sample;
-    if (started != null) {
-      started.endPause(queue.scheduler.nanoTime());
-    }
-  }
-
-  @Override
-  public void discard() {
-    queue.releasePermit(this, Outcome.IGNORED);
-  }
-
-  @Override
-  public void closeAsFailure() {
-    queue.releasePermit(this, Outcome.ERROR);
-  }
-
-  @Override
-  public void close() {
-    queue.releasePermit(this, Outcome.SUCCESS);
+  void releaseWorker(boolean isMeasured) {
+    queue.releasePermit(this, isMeasured);
   }
 }

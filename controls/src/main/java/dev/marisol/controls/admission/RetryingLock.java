@@ -18,7 +18,7 @@ final class RetryingLock {
 
   /** Runs {@code action} under the lock. An interrupt stays pending, as with a monitor. */
   <T> T callLocked(Supplier<T> action) {
-    lock();
+    acquireLock();
     try {
       return action.get();
     } finally {
@@ -26,11 +26,7 @@ final class RetryingLock {
     }
   }
 
-  void unlock() {
-    lock.unlock();
-  }
-
-  void lock() {
+  private void acquireLock() {
     boolean isInterrupted = false;
     boolean isAcquired = lock.tryLock();
     while (!isAcquired) {

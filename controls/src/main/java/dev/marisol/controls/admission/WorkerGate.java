@@ -5,15 +5,19 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form
- * inside a connection pool or a CPU's run queue forms here, where it is measured and bounded.
- * docs/library-gate.md describes the rules. Thread-safe.
+ * inside a connection pool or a CPU's run queue forms here, where an {@link AdmissionController}
+ * for each partition measures and bounds it. Thread-safe.
  *
  * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the
  * queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics
@@ -31,8 +35,12 @@ public final class WorkerGate implements AdmissionStatistics {
   private static final int ABANDONED_SERVICE_TIMES = 10;
 
   private final GateQueue queue;
+  private final ShadowAdmission shadow;
+  private final GateQueue longWaitQueue;
+  private final ShadowAdmission longWaitShadow;
+  private final @Nullable LongWaitRoutes longWaitRoutes;
 
-  /** Such a maximum must also hold for abandoned work. */
+  /** Such a maximum must hold for all routes together, and for abandoned work. */
   private final boolean hasConfiguredMaximum;
 
   private final Scheduler scheduler;
@@ -58,10 +66,14 @@ public final class WorkerGate implements AdmissionStatistics {
 
   private WorkerGate(Builder builder) {
     this.scheduler = builder.scheduler;
-    this.queue =
-        new GateQueue(builder.limit, builder.maxWaitingCount, builder.queueDelayLimit, scheduler);
+    this.queue = builder.createQueue();
+    this.shadow = new ShadowAdmission(queue, scheduler);
+    this.longWaitQueue = builder.createQueue();
+    this.longWaitShadow = new ShadowAdmission(longWaitQueue, scheduler);
     this.hasConfiguredMaximum =
-        builder.limit.isFixed() || builder.limit.max() != ConcurrencyLimit.ADAPTIVE.max();
+        builder.limit.isFixed() || builder.limit.max() < ConcurrencyLimit.ADAPTIVE.max();
+    this.longWaitRoutes =
+        hasConfiguredMaximum ? null : new LongWaitRoutes(queue, longWaitQueue, scheduler);
     this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
@@ -76,36 +88,33 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   /**
-   * Returns a refusal at once, or blocks until a slot is free and returns a started permit. A
-   * request is refused in the queue at its deadline, and at the latest after 30 s. Close the permit
-   * on every path. Until then, the permit that an adapter attached to this request is {@linkplain
-   * Permit#pause paused}.
+   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
+   * request is refused in the queue at its deadline, at the latest after 30 s, or once a new limit
+   * that leaves no room for it is verified. Close the permit on every path. Until then, the {@link
+   * CurrentPermit} of another gate is suspended.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
   public Permit acquire(AdmissionRequest request) throws InterruptedException {
-    CompletableFuture<Permit> decision = acquireAsync(request);
-    Permit permit;
-    // Pausing the other permits ends a deadlock of two gates that are entered in opposite orders.
-    try (Permit unused = decision.isDone() ? UntrackedPermit.GRANTED : CurrentPermit.suspend()) {
-      permit = awaitDecision(decision);
+    CompletableFuture<Permit> decision = submitRequest(request, Thread.currentThread());
+    boolean isLimited = !decision.isDone() || decision.join() instanceof GatePermit;
+    if (!isLimited) {
+      return awaitDecision(decision);
     }
-    if (permit instanceof GatePermit inner
-        && CurrentPermit.getAttached() instanceof GatePermit outer
-        && outer.queue != queue) {
-      outer.pause();
-      inner.pausedPermit = outer;
+    CurrentPermit.suspendWhilePending(decision, scheduler);
+    Permit suspension = CurrentPermit.suspend();
+    boolean isGranted = false;
+    try {
+      Permit permit = awaitDecision(decision);
+      isGranted = permit.isGranted();
+      return isGranted && suspension instanceof NotifyingPermit
+          ? new NotifyingPermit(permit, suspension::close)
+          : permit;
+    } finally {
+      if (!isGranted) {
+        suspension.close();
+      }
     }
-    return permit;
-  }
-
-  /**
-   * Returns a started permit or a refusal, or null if the request would have to wait. It has then
-   * not been counted, so pass it to {@link #acquireAsync(AdmissionRequest)}. This is the entry for
-   * an event loop: it creates no future, and ignores the thread's {@link CurrentPermit}.
-   */
-  public @Nullable Permit tryAcquire(AdmissionRequest request) {
-    return submitRequest(request, /* submitter= */ null, /* mayWait= */ false);
   }
 
   /** Calls {@link #acquireAsync(AdmissionRequest)} for the default partition. */
@@ -120,54 +129,37 @@ public final class WorkerGate implements AdmissionStatistics {
    * queue. If {@code cancel} returns false the permit was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
-    Permit permit =
-        CurrentPermit.holdsPermit(queue)
-            ? UntrackedPermit.GRANTED
-            : submitRequest(
-                addServerLoad(request), CurrentPermit.getSubmitter(), /* mayWait= */ true);
-    return permit instanceof GatePermit gatePermit && gatePermit.decision != null
-        ? gatePermit.decision
-        : CompletableFuture.completedFuture(Objects.requireNonNull(permit));
+    return submitRequest(request, /* blockingThread= */ null);
   }
 
-  /** An inner gate takes the share of busy threads from the request that an adapter admitted. */
-  private static AdmissionRequest addServerLoad(AdmissionRequest request) {
-    return CurrentPermit.getAttached() instanceof GatePermit outer && outer.request.isServerFull()
-        ? new AdmissionRequest(
-            request.context(),
-            request.partition(),
-            request.serverQueueNanos(),
-            outer.request.busyThreadShare())
-        : request;
-  }
-
-  private @Nullable Permit submitRequest(
-      AdmissionRequest request, CurrentPermit.@Nullable Task submitter, boolean mayWait) {
-    return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
-      case ENFORCE -> queue.submitRequest(request, submitter, mayWait);
-      case OBSERVE_ONLY -> queue.observeRequest(request);
-      case OFF -> UntrackedPermit.GRANTED;
+  private CompletableFuture<Permit> submitRequest(
+      AdmissionRequest request, @Nullable Thread blockingThread) {
+    boolean isExempt =
+        request.context().priority().equals(Priority.EXEMPT)
+            || CurrentPermit.holdsPermit(queue)
+            || CurrentPermit.holdsPermit(longWaitQueue);
+    boolean isLongWait = longWaitRoutes != null && longWaitRoutes.hasRoom(request.partition());
+    GateQueue target = isLongWait ? longWaitQueue : queue;
+    List<PermitHolder> ancestors = CurrentPermit.getAncestors();
+    return switch (isExempt ? Mode.OFF : mode) {
+      case ENFORCE -> SharedPermit.acquireForTask(target, ancestors, request, blockingThread);
+      case OBSERVE_ONLY ->
+          CompletableFuture.completedFuture(
+              SharedPermit.findPermits(target, ancestors).isEmpty()
+                  ? (isLongWait ? longWaitShadow : shadow).observeRequest(request)
+                  : UntrackedPermit.GRANTED);
+      case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
     };
   }
 
   /**
-   * Runs {@code call} under a permit for the current {@link RequestContext}. The call counts as a
-   * failure if the class name of its exception, or of a cause, ends in {@code TimeoutException}.
+   * Runs {@code call} under a permit for the current {@link RequestContext}.
    *
    * @throws ShedException if refused, in which case {@code call} did not run
    */
   public <T, E extends Exception> T runCall(Call<T, E> call) throws E, InterruptedException {
-    Permit permit = acquireOrThrow();
-    try {
+    try (Permit unused = acquireOrThrow()) {
       return call.call();
-    } catch (Exception failure) {
-      if (ShedException.streamCauses(failure)
-          .anyMatch(cause -> cause.getClass().getName().endsWith("TimeoutException"))) {
-        permit.closeAsFailure();
-      }
-      throw failure;
-    } finally {
-      permit.close();
     }
   }
 
@@ -188,60 +180,71 @@ public final class WorkerGate implements AdmissionStatistics {
    * that maximum runs, since the work may be a long poll that has ended.
    */
   public void abandonPermit(Permit permit) {
-    if (!hasConfiguredMaximum && getRunningCount() > ConcurrencyLimit.ADAPTIVE.max() / 2) {
+    if (!hasConfiguredMaximum && getRunningCount() > queue.getMaxLimit() / 2) {
       permit.discard();
       return;
     }
-    long workNanos = permit instanceof GatePermit gatePermit ? queue.getWorkNanos(gatePermit) : 0;
+    GatePermit gatePermit = findGatePermit(permit);
+    long workNanos = gatePermit == null ? 0 : gatePermit.queue.getWorkNanos(gatePermit);
     scheduler.schedule(
         Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * workNanos), permit::discard);
   }
 
   /**
-   * Marks a permit whose caller may wait past the deadline, as for a long poll. It then counts as a
-   * failure only through {@link Permit#closeAsFailure}, and not by its age.
+   * Marks a permit whose request may wait for an event without a thread, as a long poll does. Its
+   * age is then no sign that its route has stalled.
    */
   public void markAsynchronous(Permit permit) {
-    if (permit instanceof GatePermit gatePermit) {
+    GatePermit gatePermit = findGatePermit(permit);
+    if (gatePermit != null) {
       gatePermit.queue.markAsynchronous(gatePermit);
     }
   }
 
-  /** Returns the current concurrency limit. */
+  private static @Nullable GatePermit findGatePermit(Permit permit) {
+    if (permit instanceof NotifyingPermit wrapper) {
+      return findGatePermit(wrapper.delegate);
+    }
+    return permit instanceof GatePermit gatePermit ? gatePermit : null;
+  }
+
+  /** Returns the current concurrency limit. Routes of long asynchronous waits have another. */
   public int getLimit() {
     return queue.getLimit();
   }
 
   @Override
   public long getAdmittedCount() {
-    return queue.getAdmittedCount();
+    return queue.getAdmittedCount() + longWaitQueue.getAdmittedCount();
   }
 
   @Override
   public long getShedCount(ShedReason reason) {
-    return queue.getShedCount(reason);
+    return queue.getShedCount(reason) + longWaitQueue.getShedCount(reason);
   }
 
   @Override
   public int getWaitingCount() {
-    return queue.getWaitingCount();
+    return (int) readControllers(AdmissionController::getWaitingCount).sum()
+        + queue.getDeferredCount()
+        + longWaitQueue.getDeferredCount();
   }
 
   @Override
   public int getRunningCount() {
-    return queue.getRunningCount();
+    return queue.getRunningCount() + longWaitQueue.getRunningCount();
   }
 
   /** Returns the longest predicted queue delay of any partition. */
   @Override
   public long getQueueDelayNanos() {
-    return queue.findMaxNanos(route -> route.getWaitingCount() * route.getStartIntervalNanos());
+    return readControllers(AdmissionController::getQueueDelayNanos).max().orElse(0);
   }
 
   /** Returns the longest mean service time of any partition, or 0 before the first sample. */
   @Override
   public long getServiceTimeNanos() {
-    return queue.findMaxNanos(route -> route.latencyNanos);
+    return readControllers(AdmissionController::getServiceTimeNanos).max().orElse(0);
   }
 
   @Override
@@ -268,6 +271,12 @@ public final class WorkerGate implements AdmissionStatistics {
     }
   }
 
+  private LongStream readControllers(ToLongFunction<AdmissionController> getter) {
+    return Stream.of(queue, longWaitQueue)
+        .flatMap(source -> source.getControllers().stream())
+        .mapToLong(getter);
+  }
+
   /** The settings of a gate. Not thread-safe. */
   public static final class Builder {
     private ConcurrencyLimit limit = ConcurrencyLimit.ADAPTIVE;
@@ -286,8 +295,8 @@ public final class WorkerGate implements AdmissionStatistics {
 
     /**
      * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms or the
-     * limit is unproven. The last fifth is for critical requests. The default, 100, is half of
-     * Jetty's and Tomcat's threads.
+     * gate is verifying a new limit. The last fifth is for critical requests. The default, 100, is
+     * half of Jetty's and Tomcat's threads.
      */
     public Builder maxWaitingCount(int maxWaitingCount) {
       if (maxWaitingCount < 1) {
@@ -322,6 +331,10 @@ public final class WorkerGate implements AdmissionStatistics {
     public Builder scheduler(Scheduler scheduler) {
       this.scheduler = Objects.requireNonNull(scheduler, "scheduler");
       return this;
+    }
+
+    private GateQueue createQueue() {
+      return new GateQueue(limit, maxWaitingCount, queueDelayLimit, scheduler);
     }
 
     /** Returns a new gate in {@link Mode#ENFORCE}. */

@@ -165,7 +165,7 @@ public final class LookAsideCache<K, V> {
             reportJoinedRead(CacheEvent.MISS);
           }
         });
-    CurrentPermit.suspendWhilePending(entry);
+    CurrentPermit.suspendWhilePending(entry, shared.scheduler());
     return entry;
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Model;
-import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,16 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-@SlowSimulation
 class AdaptiveLimitTest {
   private static final int SEED_COUNT = 3;
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"UNLIMITED", "SLOW_SMALL_POOL"})
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNLIMITED")
   void servesNearCapacityUnderOverloadAndShedsLittleAfterIt(Model model) {
     double goodput = 0;
     double laterShedShare = 0;
@@ -40,7 +35,7 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.2, 1", "2, 1"})
+  @CsvSource({"1.2, 1", "2, 1", "2, 10", "5, 1"})
   void servesNearCapacityIfSharedCoresStartInAnOverload(double loadFactor, int routeCount) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedService service = new SimulatedService(Model.SHARED_CORES, seed);
@@ -168,7 +163,7 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 3})
+  @ValueSource(longs = {1, 2, 3})
   void keepsMostOfTheCapacityInASuddenTenfoldSlowdown(long seed) {
     SimulatedService service = new SimulatedService(Model.POOL, seed);
     service.offerLoad(0.7, 5);
@@ -179,16 +174,9 @@ class AdaptiveLimitTest {
         .isGreaterThan(0.83 * Model.POOL.capacity / 10);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A slowdown of a full pool looks healthy until 75% of the timeout",
-      withExceptions = AssertionError.class)
-  void keepsMostOfTheCapacityInASuddenSlowdown() {
-    assertKeepsMostOfTheCapacityInASuddenSlowdown(5, 0.94);
-    assertKeepsMostOfTheCapacityInASuddenSlowdown(24, 0.65);
-  }
-
-  private void assertKeepsMostOfTheCapacityInASuddenSlowdown(int factor, double minCapacityShare) {
+  @ParameterizedTest
+  @CsvSource({"5, 0.94", "24, 0.65"})
+  void usesTheKneeOfNormalTrafficInASuddenSlowdown(int factor, double minCapacityShare) {
     int seedCount = 4;
     double goodput = 0;
     for (int seed = 1; seed <= seedCount; seed++) {
@@ -202,9 +190,6 @@ class AdaptiveLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A slowdown of a full pool looks healthy until 75% of the timeout",
-      withExceptions = AssertionError.class)
   void shedsInTheFirstSecondOfAStallOfAKnownBottleneck() {
     SimulatedService service = new SimulatedService(Model.POOL, 1);
     service.offerLoad(0.7, 10);
@@ -216,9 +201,6 @@ class AdaptiveLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a deadline or an error, a stall is no failure",
-      withExceptions = AssertionError.class)
   void admitsOnlyProbesInALongStallWithoutDeadlines() {
     SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
     service.sendsDeadline = false;
@@ -296,9 +278,6 @@ class AdaptiveLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A latency of 90% of the timeout counts as unhealthy",
-      withExceptions = AssertionError.class)
   void doesNotTakeASlowdownWithinTheTimeoutForAStall() {
     SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
     service.offerLoad(1, 5);
@@ -309,7 +288,7 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = 1)
+  @ValueSource(ints = {1, 30})
   void findsThePeakOfARetrogradeService(int routeCount) {
     SimulatedService service = new SimulatedService(Model.RETROGRADE, 1);
     service.routeCount = routeCount;
@@ -317,37 +296,5 @@ class AdaptiveLimitTest {
     service.offerLoad(2, 15);
 
     assertThat(service.gate.getLimit()).isBetween(5, 11);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A slowdown of a full pool looks healthy until 75% of the timeout",
-      withExceptions = AssertionError.class)
-  void keepsMostOfTheCapacityInATenfoldSlowdownThatShowsNoSlope() {
-    keepsMostOfTheCapacityInASuddenTenfoldSlowdown(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No route has a baseline before the collapse",
-      withExceptions = AssertionError.class)
-  void findsThePeakOfARetrogradeServiceThatStartsInAnOverloadOf30Routes() {
-    findsThePeakOfARetrogradeService(30);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The first baseline includes a queue",
-      withExceptions = AssertionError.class)
-  void servesNearCapacityIfSharedCoresStartAtFiveTimesTheCapacity() {
-    servesNearCapacityIfSharedCoresStartInAnOverload(5, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A trial of so few requests outlasts their timeout",
-      withExceptions = AssertionError.class)
-  void servesNearCapacityOfAPoolThatAnswers25RequestsASecond() {
-    servesNearCapacityUnderOverloadAndShedsLittleAfterIt(Model.SLOW_SMALL_POOL);
   }
 }

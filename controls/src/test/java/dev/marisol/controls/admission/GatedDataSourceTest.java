@@ -67,7 +67,7 @@ class GatedDataSourceTest {
   }
 
   @Test
-  void transactionThatWaitsForAQueryOnAnotherThreadDoesNotDeadlock() throws Exception {
+  void transactionThatWaitsForAQueryOnAnotherThreadNeedsOnePermit() throws Exception {
     Executor executor = RequestContext.wrapExecutor(task -> new Thread(task).start());
     FutureTask<Boolean> query =
         new FutureTask<>(
@@ -82,7 +82,7 @@ class GatedDataSourceTest {
       assertThat(query.get()).isTrue();
     }
 
-    assertThat(gate.getAdmittedCount()).isEqualTo(2);
+    assertThat(gate.getAdmittedCount()).isOne();
     assertThat(gate.getRunningCount()).isZero();
   }
 
@@ -115,7 +115,7 @@ class GatedDataSourceTest {
       queryStart.countDown();
 
       assertThat(results).extracting(Future::get).containsOnly(true);
-      assertThat(fullGate.getAdmittedCount()).isEqualTo(50);
+      assertThat(fullGate.getAdmittedCount()).isEqualTo(25);
     } finally {
       threads.shutdownNow();
     }

@@ -33,7 +33,7 @@ final class HealthyService {
   private final double burstIntervalNanos;
   private final double minPartNanos;
 
-  /** As a multiple of the shortest timeout at which the route is healthy, or 0 for no deadline. */
+  /** As a multiple of the route's service time, or 0 for no deadline. */
   private final double timeoutFactor;
 
   /** The factors on the service time in consecutive parts of the run. */
@@ -107,8 +107,7 @@ final class HealthyService {
     Deadline deadline =
         timeoutFactor == 0
             ? Deadline.NONE
-            : Deadline.of(
-                clock, clock.nanoTime(), (long) (timeoutFactor * getTailMultiple() * meanNanos));
+            : Deadline.of(clock, clock.nanoTime(), (long) (timeoutFactor * meanNanos));
     RequestContext context = new RequestContext(deadline, Priority.NORMAL, false);
     long serviceNanos = (long) (meanNanos * drawMultiple());
     var unused =
@@ -118,17 +117,6 @@ final class HealthyService {
                   shedCount += permit.isGranted() ? 0 : 1;
                   clock.schedule(serviceNanos, permit::close);
                 });
-  }
-
-  /** Returns the multiple of the mean of which 75% covers all but one request in a thousand. */
-  private double getTailMultiple() {
-    return switch (distribution) {
-      case CONSTANT -> 1.34;
-      case UNIFORM -> 2;
-      case EXPONENTIAL -> 9.3;
-      case LOGNORMAL -> 45;
-      case BIMODAL -> 14;
-    };
   }
 
   private double drawMultiple() {

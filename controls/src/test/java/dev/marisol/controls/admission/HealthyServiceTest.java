@@ -5,30 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.testing.Seeds;
-import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
-@SlowSimulation
 class HealthyServiceTest {
   /** The pinned seeds were found at this peak concurrency, which defines their services. */
   private static final int PINNED_CONCURRENCY = 500;
 
-  @Test
-  void atMostOneServiceInTenLosesOverOneRequestInAThousand() {
-    assertThat(
-            Seeds.streamSeeds(30)
-                .mapToDouble(
-                    seed -> new HealthyService(seed, PINNED_CONCURRENCY).measureShedShare(5000))
-                .sorted()
-                .toArray())
-        .satisfies(
-            shares -> assertThat(shares[shares.length * 9 / 10 - 1]).isLessThanOrEqualTo(0.001));
+  @Property(tries = 200, seed = "1")
+  void shedsAtMostOneRequestInAThousand(@ForAll long seed) {
+    HealthyService service = new HealthyService(seed);
+
+    assertThat(service.measureShedShare(5000)).as("%s", service).isLessThanOrEqualTo(0.001);
   }
 
   @ParameterizedTest

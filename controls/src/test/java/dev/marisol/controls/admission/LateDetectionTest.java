@@ -22,9 +22,6 @@ class LateDetectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A slowdown of a full pool looks healthy until 75% of the timeout",
-      withExceptions = AssertionError.class)
   void keepsMostOfTheCapacityInASlowdownOfANoisyService() {
     assertThat(measureSlowdownGoodput(Model.EXPONENTIAL, 0.7, 10)).isGreaterThan(0.95 * 0.75);
   }

@@ -55,6 +55,22 @@ class RoutePriorityTest {
     assertThat(page.getShedShare()).isLessThan(0.01);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0.01", "3, 0.1"})
+  void fastRouteRecoversFromSlowRequests(int slowCount, double maxShedShare) {
+    for (int index = 0; index < slowCount; index++) {
+      submitRequest(new AdmissionRequest(RequestContext.DEFAULT, "page", 0), 300, new Counts());
+      clock.advance(Duration.ofMillis(300));
+    }
+    scheduleLoad("query", Priority.CRITICAL, 160, QUERY_MILLIS);
+    clock.advance(Duration.ofSeconds(2));
+    Counts page = scheduleLoad("page", Priority.NORMAL, 20, 1);
+
+    clock.advance(DURATION);
+
+    assertThat(page.getShedShare()).isLessThan(maxShedShare);
+  }
+
   @Test
   void doesNotShedCriticalMissesAmongNormalHitsAndMisses() {
     scheduleLoad("lookup", Priority.NORMAL, 160, 1);

@@ -19,7 +19,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks on real threads that submit further tasks, all inside one gate. */
 @Timeout(120)
@@ -86,9 +90,7 @@ class TaskTreeTest {
               runWork(() -> sleepMillis(random.nextInt(3)));
             }
             for (Future<?> child : random.nextInt(3) > 0 ? children : List.<Future<?>>of()) {
-              try (RequestContext.Scope unusedLoan = CurrentPermit.lend()) {
-                child.get();
-              }
+              child.get();
             }
           } catch (ShedException predictedDelay) {
             return false;
@@ -112,7 +114,7 @@ class TaskTreeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"future", "latch", "fork-join", "thread", "inline"})
-  void holderThatDeclaresNoLoanDoesNotDeadlock(String kind) throws Exception {
+  void holderLendsItsWorkerInEveryKindOfWait(String kind) throws Exception {
     FutureTask<Integer> inner = new FutureTask<>(() -> gate.runCall(gate::getRunningCount));
     var unused =
         submitTask(
@@ -125,7 +127,7 @@ class TaskTreeTest {
 
     awaitAllTasks();
 
-    assertThat(inner.get()).isEqualTo(2);
+    assertThat(inner.get()).isOne();
   }
 
   private void runAndWait(String kind, Runnable task) throws InterruptedException {
@@ -152,9 +154,86 @@ class TaskTreeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep", "spin", "timed-join", "lock", "monitor"})
+  void holdersWhoseWaitLooksLikeWorkDoNotDeadlockAFixedGate(String kind) throws Exception {
+    gate = new WorkerGate(2);
+    CountDownLatch fullGate = new CountDownLatch(2);
+    for (int index = 0; index < 2; index++) {
+      var unused =
+          submitTask(
+              () ->
+                  gate.runCall(
+                      () -> {
+                        fullGate.countDown();
+                        fullGate.await();
+                        runAndWaitUnseen(kind);
+                        return true;
+                      }));
+    }
+
+    awaitAllTasks();
+
+    Threads.waitUntil(() -> gate.getRunningCount() + gate.getWaitingCount() == 0);
+  }
+
+  /** Submits a task that enters the gate, and waits for it without parking on a future. */
+  private void runAndWaitUnseen(String kind) throws InterruptedException {
+    Lock lock = new ReentrantLock();
+    Object monitor = new Object();
+    AtomicBoolean hasLocks = new AtomicBoolean();
+    Future<?> task =
+        submitTask(
+            () -> {
+              lock.lock();
+              try {
+                synchronized (monitor) {
+                  hasLocks.set(true);
+                  return gate.runCall(() -> true);
+                }
+              } finally {
+                lock.unlock();
+              }
+            });
+    while (!task.isDone() && !Thread.currentThread().isInterrupted()) {
+      switch (hasLocks.get() ? kind : "spin") {
+        case "sleep" -> Thread.sleep(5);
+        case "timed-join" -> Thread.currentThread().join(5);
+        case "lock" -> {
+          lock.lockInterruptibly();
+          lock.unlock();
+        }
+        case "monitor" -> {
+          synchronized (monitor) {
+            hasLocks.set(false);
+          }
+        }
+        default -> Thread.onSpinWait();
+      }
+    }
+  }
+
   @Test
   void chainWhoseTasksWorkBesideTheirSuccessorsStaysWithinAFixedLimit() throws Exception {
     submitChain(10, () -> sleepMillis(10));
+
+    awaitAllTasks();
+
+    assertThat(maxWorkingCount).hasValue(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A wait for a remote call's future looks like a wait for the task",
+      withExceptions = AssertionError.class)
+  void holderThatWaitsForAnotherFutureStaysWithinAFixedLimit() throws Exception {
+    CountDownLatch overlap = new CountDownLatch(2);
+    submitChain(
+        2,
+        () -> {
+          overlap.countDown();
+          return overlap.await(TIMEOUT_SECONDS / 4, SECONDS);
+        });
 
     awaitAllTasks();
 

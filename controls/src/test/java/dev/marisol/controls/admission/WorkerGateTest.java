@@ -11,7 +11,6 @@ import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Threads;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-@Timeout(30)
+@Timeout(120)
 class WorkerGateTest {
 
   private final ManualClock clock = new ManualClock();
@@ -49,7 +48,7 @@ class WorkerGateTest {
   private final List<FutureTask<Boolean>> waiters = new ArrayList<>();
 
   @Test
-  void startsWaitersByPriorityThenArrivalAndReservesRoomForCriticalOnes() throws Exception {
+  void startsWaitersInArrivalOrderAndReservesRoomForCriticalOnes() throws Exception {
     RequestContext critical = DEFAULT.withPriority(Priority.CRITICAL);
     Permit holder = gate.acquire(DEFAULT);
     for (int index = 0; index < 4; index++) {
@@ -63,7 +62,7 @@ class WorkerGateTest {
     for (FutureTask<Boolean> waiter : waiters) {
       assertThat(waiter.get()).isTrue();
     }
-    assertThat(startOrder).containsExactly(4, 0, 1, 2, 3);
+    assertThat(startOrder).containsExactly(0, 1, 2, 3, 4);
   }
 
   @Test
@@ -161,7 +160,6 @@ class WorkerGateTest {
       RequestContext.wrapExecutor(tasks::add)
           .execute(() -> assertThat(full.acquireAsync(DEFAULT)).isDone());
       full.acquireOrThrow();
-      var unusedLoan = CurrentPermit.lend();
     }
     tasks.get(0).run();
   }
@@ -213,7 +211,6 @@ class WorkerGateTest {
     try (Permit request = gate.acquire(DEFAULT);
         RequestContext.Scope unusedTask = captureIdleHolder(request).get()) {
       Permit task = gate.acquireOrThrow();
-      var unusedLoan = CurrentPermit.lend();
       var submitter = RequestContext.captureRequest();
       Permit first;
       try (RequestContext.Scope unused = submitter.get()) {
@@ -236,7 +233,8 @@ class WorkerGateTest {
   @ParameterizedTest
   @ValueSource(longs = {20, 100, 300})
   void findsALimitForRequestsThatWorkBesideAPendingResult(long pendingMillis) {
-    assertOverloadIsLimited(pendingMillis, 0, result -> CurrentPermit.suspendWhilePending(result));
+    assertOverloadIsLimited(
+        pendingMillis, 0, result -> CurrentPermit.suspendWhilePending(result, clock));
   }
 
   @ParameterizedTest
@@ -293,6 +291,14 @@ class WorkerGateTest {
   }
 
   @Test
+  void chainOfTasksSharesAWorkerToABoundedDepth() {
+    WorkerGate adaptive =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+
+    assertThat(countNestedGrants(adaptive, 100)).isEqualTo(3);
+  }
+
+  @Test
   void holderThatDoesNotWaitForItsTaskStaysWithinAFixedLimit() {
     assertThat(countNestedGrants(gate, 100)).isOne();
   }
@@ -306,6 +312,47 @@ class WorkerGateTest {
       }
       CurrentPermit.recordPermit(permit);
       return 1 + countNestedGrants(target, taskCount - 1);
+    }
+  }
+
+  @Test
+  void firstTaskOfAWorkingHolderIsNotShedByAFullQueue() throws Exception {
+    CompletableFuture<Permit> task;
+    Permit holder = gate.acquire(DEFAULT);
+    for (int index = 0; index < 5; index++) {
+      var unusedDecision = gate.acquireAsync(DEFAULT);
+    }
+    try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+      task = acquireInTask(gate);
+      clock.advance(Duration.ofMillis(100));
+      assertThat(task).isNotDone();
+      assertThat(acquireInTask(gate).get().getShedReason()).isEqualTo(ShedReason.QUEUE_FULL);
+    }
+
+    clock.advance(Duration.ofMillis(10));
+
+    assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 1000", "400, 200"})
+  void workingHolderLendsOnlyOnceNothingHasStartedForAWhile(long timeoutMillis, long stallMillis)
+      throws Exception {
+    RequestContext context =
+        DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(timeoutMillis)));
+    try (RequestContext.Scope unused = CurrentPermit.attach(gate.acquire(DEFAULT))) {
+      CompletableFuture<Permit> first;
+      try (RequestContext.Scope unusedTask = RequestContext.captureRequest().get()) {
+        first = gate.acquireAsync(context);
+      }
+      clock.advance(Duration.ofMillis(stallMillis - 1));
+      assertThat(first).isNotDone();
+
+      clock.advance(Duration.ofMillis(10));
+      assertThat(first).isCompletedWithValueMatching(Permit::isGranted);
+      first.join().close();
+      assertThat(acquireInTask(gate)).isCompletedWithValueMatching(Permit::isGranted);
+      assertThat(acquireInTask(gate)).isNotDone();
     }
   }
 
@@ -326,6 +373,19 @@ class WorkerGateTest {
 
   @Test
   @ExpectedToFail(
+      value = "A holder that polls for its task looks the same, and would deadlock",
+      withExceptions = AssertionError.class)
+  void holderThatWorksForSecondsStaysWithinAFixedLimit() throws Exception {
+    try (RequestContext.Scope unused = CurrentPermit.attach(gate.acquire(DEFAULT))) {
+      CompletableFuture<Permit> task = acquireInTask(gate);
+      clock.advance(Duration.ofSeconds(2));
+
+      assertThat(task).isNotDone();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "The thread may have handed its permit to other work",
       withExceptions = AssertionError.class)
   void threadThatCalledAcquireNeedsNoSecondPermit() throws Exception {
@@ -334,84 +394,30 @@ class WorkerGateTest {
     }
   }
 
-  /** Returns the scope of a task whose submitter holds {@code permit} and has lent it. */
-  private static Supplier<RequestContext.Scope> captureIdleHolder(Permit permit) {
-    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
-      var unusedLoan = CurrentPermit.lend();
-      return RequestContext.captureRequest();
-    }
-  }
-
   @Test
-  void undeclaredLoanBeginsOnlyOnceEveryHolderHasHadAWaitingTaskFor100Millis() throws Exception {
+  void workingHolderDoesNotLendWhileTheQueueAdvances() throws Exception {
     WorkerGate pair =
         WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(2)).scheduler(clock).build();
-    List<Permit> holders = List.of(pair.acquire(DEFAULT), pair.acquire(DEFAULT));
-    List<CompletableFuture<Permit>> tasks = new ArrayList<>();
-    for (Permit holder : holders) {
-      clock.advance(Duration.ofSeconds(2));
-      try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
-        tasks.add(acquireInTask(pair));
-      }
-    }
-    clock.advance(Duration.ofMillis(99));
-    assertThat(tasks).noneMatch(CompletableFuture::isDone);
-
-    clock.advance(Duration.ofSeconds(1));
-
-    assertThat(tasks.get(0)).isCompletedWithValueMatching(Permit::isGranted);
-    assertThat(tasks.get(1)).isNotDone();
-  }
-
-  @Test
-  void taskOfAHolderIsNotShedByAFullQueueAndStartsFirst() throws Exception {
-    Permit holder = gate.acquire(DEFAULT);
+    Permit holder = pair.acquire(DEFAULT);
     for (int index = 0; index < 5; index++) {
-      var unusedDecision = gate.acquireAsync(DEFAULT.withPriority(Priority.CRITICAL));
+      var unusedStage =
+          pair.acquireAsync(DEFAULT).thenAccept(other -> clock.schedule(900_000_000, other::close));
     }
-    CompletableFuture<Permit> task;
     try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
-      task = acquireInTask(gate);
+      CompletableFuture<Permit> task = acquireInTask(pair);
+
+      clock.advance(Duration.ofMillis(4499));
+      assertThat(task).isNotDone();
+      clock.advance(Duration.ofMillis(2));
+      assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
     }
-    assertThat(task).isNotDone();
-
-    holder.close();
-
-    assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
   }
 
-  @Test
-  void tryAcquireCountsNothingForARequestThatWouldWait() {
-    AdmissionRequest request = new AdmissionRequest(DEFAULT);
-    AdmissionRequest expired =
-        new AdmissionRequest(DEFAULT.withDeadline(clock.createDeadline(Duration.ZERO)));
-
-    assertThat(gate.tryAcquire(request)).matches(Permit::isGranted);
-    assertThat(gate.tryAcquire(request)).isNull();
-    assertThat(gate.tryAcquire(expired))
-        .extracting(Permit::getShedReason)
-        .isEqualTo(ShedReason.DEADLINE_EXPIRED);
-    assertThat(gate.getAdmittedCount()).isOne();
-    assertThat(gate.getWaitingCount()).isZero();
-  }
-
-  @Test
-  void callsThatTimeOutAreNoCompletedWork() {
-    WorkerGate adaptive = WorkerGate.builder().scheduler(clock).build();
-    for (int index = 0; index < 10; index++) {
-      assertThatThrownBy(
-              () ->
-                  adaptive.runCall(
-                      () -> {
-                        clock.advance(Duration.ofMillis(600));
-                        throw new IllegalStateException(new SocketTimeoutException());
-                      }))
-          .isInstanceOf(IllegalStateException.class);
+  /** Returns the scope of a task whose submitter holds {@code permit} without a thread. */
+  private static Supplier<RequestContext.Scope> captureIdleHolder(Permit permit) {
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+      return RequestContext.captureRequest();
     }
-
-    assertThat(Stream.generate(() -> adaptive.acquireAsync(DEFAULT)).limit(10).toList())
-        .filteredOn(CompletableFuture::isDone)
-        .hasSize(4);
   }
 
   private static CompletableFuture<Permit> acquireInTask(WorkerGate target) {
@@ -440,6 +446,23 @@ class WorkerGateTest {
   }
 
   @Test
+  void lowersALimitThatLetsFastRequestsUseEveryServerThread() {
+    WorkerGate shared =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 260, 10_000)).scheduler(clock).build();
+    Permit first = shared.acquireAsync(DEFAULT).join();
+    clock.advance(Duration.ofMillis(5));
+    first.close();
+    for (int index = 0; index < 180; index++) {
+      assertThat(shared.acquireAsync(DEFAULT)).isCompletedWithValueMatching(Permit::isGranted);
+    }
+    clock.advance(Duration.ofSeconds(1));
+
+    shared.acquireAsync(new AdmissionRequest(DEFAULT, "", 0, /* busyThreadShare= */ 0.905)).join();
+
+    assertThat(shared.getLimit()).isEqualTo(45);
+  }
+
+  @Test
   void interruptedWaiterHoldsNothing() throws Exception {
     gate.acquire(DEFAULT);
 
@@ -464,7 +487,7 @@ class WorkerGateTest {
 
     assertThat(enforcedShedCount).isGreaterThan(900);
     assertThat(countShedsAtThreeTimesCapacity(Mode.OBSERVE_ONLY))
-        .isCloseTo(enforcedShedCount, withinPercentage(7));
+        .isCloseTo(enforcedShedCount, withinPercentage(2));
   }
 
   private long countShedsAtThreeTimesCapacity(Mode mode) {
@@ -609,18 +632,35 @@ class WorkerGateTest {
   }
 
   @Test
+  void slowRouteDoesNotHoldEveryWorker() {
+    for (ConcurrencyLimit limit :
+        List.of(new ConcurrencyLimit(1, 20, 10_000), ConcurrencyLimit.ofFixed(10))) {
+      WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
+      AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
+      shared.acquireAsync(read).join().close();
+      for (int index = 0; index < 30; index++) {
+        var unused = shared.acquireAsync(new AdmissionRequest(DEFAULT, "upload", 0));
+      }
+
+      assertThat(shared.getWaitingCount()).isPositive();
+      assertThat(shared.acquireAsync(read)).isCompletedWithValueMatching(Permit::isGranted);
+      assertThat(shared.getRunningCount()).isLessThanOrEqualTo(limit.max());
+    }
+  }
+
+  @Test
   void shedsAServerQueueThatFillsAndThenKeepsItShort() throws Exception {
     assertThat(isAdmittedAfterServerQueue(490)).isTrue();
     assertThat(isAdmittedAfterServerQueue(510)).isFalse();
 
     // The queue follows the limit down.
-    for (int waitMillis = 500; waitMillis > 50; waitMillis /= 2) {
-      clock.advance(Duration.ofMillis(900));
-      assertThat(isAdmittedAfterServerQueue(waitMillis + 30)).isFalse();
+    for (int waitMillis = 500; waitMillis > 100; waitMillis -= 50) {
+      clock.advance(Duration.ofMillis(250));
+      assertThat(isAdmittedAfterServerQueue(waitMillis)).isFalse();
     }
 
-    assertThat(isAdmittedAfterServerQueue(80)).isFalse();
-    assertThat(isAdmittedAfterServerQueue(60)).isTrue();
+    assertThat(isAdmittedAfterServerQueue(110)).isFalse();
+    assertThat(isAdmittedAfterServerQueue(90)).isTrue();
   }
 
   private boolean isAdmittedAfterServerQueue(int waitMillis) throws InterruptedException {
@@ -682,17 +722,10 @@ class WorkerGateTest {
     assertThat(hit).isNotDone();
 
     try (RequestContext.Scope unused = CurrentPermit.attach(miss)) {
-      assertThat(
-              gate.<Boolean, RuntimeException>runCall(
-                  () -> {
-                    clock.advance(Duration.ofMillis(20));
-                    return hit.isDone();
-                  }))
-          .isTrue();
+      assertThat(gate.<Boolean, RuntimeException>runCall(hit::isDone)).isTrue();
     }
 
     hit.get().close();
-    clock.advance(Duration.ofMillis(5));
     CompletableFuture<Permit> next = outer.acquireAsync(DEFAULT);
     assertThat(next).isNotDone();
     miss.close();

@@ -147,7 +147,8 @@ class LookAsideCacheTest {
 
   @Test
   void readerDoesNotKeepAnAdaptiveGateFromItsLoader() throws InterruptedException {
-    WorkerGate gate = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).build();
+    WorkerGate gate =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
     LookAsideCache<String, String> gated =
         LookAsideCache.builder(
                 store,

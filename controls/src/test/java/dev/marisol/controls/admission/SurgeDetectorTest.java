@@ -3,15 +3,13 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.admission.SimulatedService.Model;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overload reaches a gate that has never seen the bottleneck. */
-class StartInOverloadTest {
+class SurgeDetectorTest {
   @ParameterizedTest
-  @CsvSource("5, 1, 5, true")
+  @CsvSource({"5, 1, 0, true", "5, 1, 0, false", "5, 5, 0, true", "5, 1, 5, true", "2, 5, 0, true"})
   void retrogradeServiceRecoversWhileTheOverloadLasts(
       double loadFactor, int routeCount, int warmUpSeconds, boolean sendsDeadline) {
     for (int seed = 0; seed < 3; seed++) {
@@ -26,16 +24,5 @@ class StartInOverloadTest {
           .as("seed %d", seed)
           .isGreaterThan(0.9 * Model.RETROGRADE.capacity);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Too many requests enter before there is a baseline",
-      withExceptions = AssertionError.class)
-  void retrogradeServiceRecoversFromAColdStart() {
-    retrogradeServiceRecoversWhileTheOverloadLasts(5, 1, 0, true);
-    retrogradeServiceRecoversWhileTheOverloadLasts(5, 1, 0, false);
-    retrogradeServiceRecoversWhileTheOverloadLasts(5, 5, 0, true);
-    retrogradeServiceRecoversWhileTheOverloadLasts(2, 5, 0, true);
   }
 }

@@ -1,0 +1,26 @@
+# Tests on all cores
+
+**Problem.** `.ci/run` took 29 minutes on 32 cores. Modules ran one after another, every module but `testbed` in one JVM, and the integration tests in series.
+Eight classes of seeded simulations were half of the unit tests' time, and the longest took about 170 s by itself.
+
+| option | outcome |
+|---|---|
+| Fewer seeds or shorter simulations | Not tried: it checks less |
+| One JVM for all classes, with every method concurrent | Not built. It would share the JIT's work, but some tests replace `System.err` or use the real clock |
+| One Maven process per module | Not built. Maven 3.8 resolves a sibling module only if it builds it or finds it installed |
+| Six JVMs for the unit and integration tests of `testbed` | That module took 9.5 minutes on a machine at a load of 55, and passed |
+| Concurrent methods in the classes marked `@SlowSimulation` | Kept. No JVM is left with one long class at the end |
+| Modules in parallel, and the model check, the snippets and the example beside Maven | Kept. The last two run in copies, since they build again |
+
+The changes were not timed apart, since the machine was never quiet.
+
+## What went wrong
+
+- **Heaps.** Each JVM may by default take a quarter of the memory. With six to eight concurrent simulations each, two grew to 18 and 19 GiB, and several builds together nearly filled 125 GiB. Now
+  each has 10 GiB and runs an eighth of the cores' worth of methods.
+- **Real clocks.** On shared cores, two integration tests failed because a generator fell behind, once by 470 ms. Each JVM now locks four cores for itself and its chains, and the example has four more.
+  Failsafe's fork number would have been simpler than a file lock, but in a parallel build it need not be below the fork count.
+- **Fresh seeds.** jqwik has no option that overrides a seed in an annotation, so `SeedOverride` is a hook that every module loads.
+
+## Results
+
