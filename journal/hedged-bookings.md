@@ -11,3 +11,15 @@ attempt may wait. So a hedge's quarter is now taken after the time reserved for 
 The tests are `hedgedBookingsLeaveRoomForARefill` and `hedgedBookingsDisplaceNoFirstAttempt` in `ControlFeedbackTest`.
 
 Cost: a shard cannot tell a booking's retry from its hedge, so retries are shed sooner too. [Random incidents](booking-cost-estimate.md#cost) lose no more.
+
+## The limit of hedges falls to zero
+
+A change in the timing of the gateways' surveys made `hedgedBookingsDisplaceNoFirstAttempt` lose one booking. Its seed had hidden a defect: on seeds 1 to 6, 0.4.0 loses 0, 3, 0, 0, 1 and 0.
+While hedges were being shed, their limit stopped falling at a quarter, so some still queued ahead of first attempts.
+
+| the limit falls to | bookings lost over seeds 1 to 8, with CPU costs | at zero costs |
+|---|--:|--:|
+| A quarter | 6 | 7 |
+| Zero | 1 | 3 |
+
+A hedge that finds an idle worker or an empty queue is still admitted.

@@ -120,11 +120,11 @@ final class ShedPolicy {
 
   /**
    * Returns whether a hedge may join the queue. While hedges are shed, {@code limitNanos} falls to
-   * a quarter, since their queue would delay first attempts and cause more hedges.
+   * zero, since their queue would delay first attempts and cause more hedges.
    */
   boolean tryAdmitHedge(Deadline deadline, double waitNanos, double limitNanos) {
     double drainedNanos = DRAIN_RATE * hedgeOverload.getDurationNanos(getLevel(deadline));
-    if (waitNanos <= Math.max(limitNanos / 4, limitNanos - drainedNanos)) {
+    if (waitNanos <= Math.max(0, limitNanos - drainedNanos)) {
       return true;
     }
     hedgeOverload.recordEvent(getLevel(deadline));

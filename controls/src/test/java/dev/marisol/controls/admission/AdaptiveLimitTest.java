@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Model;
+import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowSimulation
 class AdaptiveLimitTest {
   private static final int SEED_COUNT = 3;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
+@SlowSimulation
 class HealthyServiceTest {
   /** The pinned seeds were found at this peak concurrency, which defines their services. */
   private static final int PINNED_CONCURRENCY = 500;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.testing.SlowSimulation;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Random;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two routes share a server's threads, and one of them queries a pool of connections. */
+@SlowSimulation
 class SharedThreadsTest {
   private static final int THREAD_COUNT = 200;
   private static final long SECOND = 1_000_000_000;

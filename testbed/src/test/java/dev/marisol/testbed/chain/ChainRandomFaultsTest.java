@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.testing.Seeds;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,9 +18,18 @@ class ChainRandomFaultsTest {
 
   @Test
   void keepsPromisesWithControlsOffAndOn() {
-    assertThat(
-            RandomFaultsMain.findFailures(
-                Seeds.findFirstSeed().orElse(0), Seeds.getSeedCount(SEED_COUNT), outputDirectory))
-        .isEmpty();
+    long firstSeed = Seeds.findFirstSeed().orElse(0);
+    long seedCount = Seeds.getSeedCount(SEED_COUNT);
+    // A parallel stream uses its caller's pool, and JUnit's has only an eighth of the cores.
+    ForkJoinPool pool = new ForkJoinPool(Runtime.getRuntime().availableProcessors() / 3 + 1);
+    try {
+      assertThat(
+              pool.submit(
+                      () -> RandomFaultsMain.findFailures(firstSeed, seedCount, outputDirectory))
+                  .join())
+          .isEmpty();
+    } finally {
+      pool.shutdown();
+    }
   }
 }
