@@ -27,6 +27,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The redesign against its starting point](comparison-with-the-starting-point.md)
 - [Bugs that the last review of 0.4.0 left open](open-finds-of-the-last-review.md)
 - [An outside check of saved bookings](outside-check-of-saved-bookings.md)
+- [An outside check of the gate](outside-check-of-the-gate.md)
 - [An outside check of the fixes to false verdicts](outside-check-of-verdicts.md)
 - [Seeded results could differ between processors](strict-math.md)
 
@@ -108,6 +109,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A send time of another clock let reset bookings execute](other-clock-released-reset-bookings.md)
 - [The refusals of a pause's backlog skipped an injected delay](pause-refusals-skipped-link-faults.md)
 - [The reset after a long pause failed the attempts since the resume](reset-after-a-long-pause.md)
+- [A reset booking has an unknown outcome](reset-bookings-have-an-unknown-outcome.md)
 - [Ordinary h2c clients stayed cut off after a gateway's pause](retransmission-backoff-after-pause.md)
 - [A second pause closed the listener of an idle gateway](second-pause-closed-listener.md)
 - [A second pause released held bookings ahead of their resets](second-pause-released-reset-bookings.md)
@@ -309,7 +311,6 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Open long polls defeated the limit of other routes](open-polls-hide-overload.md)
 - [A background route was shed last](priorities-across-routes.md)
 - [The starter answered valid requests to another servlet with 500](raw-path-of-another-servlet.md)
-- [A reset booking has an unknown outcome](reset-bookings-have-an-unknown-outcome.md)
 - [A priority's route did not match with its servlet's prefix](route-with-servlet-prefix.md)
 - [Two overloaded pools share one limit](separate-pools-share-a-limit.md)
 - [A shed inside an include gave status 200](shed-in-an-include.md)

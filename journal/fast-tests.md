@@ -22,5 +22,6 @@ The changes were not timed apart, since the machine was never quiet.
   Failsafe's fork number would have been simpler than a file lock, but in a parallel build it need not be below the fork count.
 - **Fresh seeds.** jqwik has no option that overrides a seed in an annotation, so `SeedOverride` is a hook that every module loads.
 
-## Results
+## Result
 
+`.ci/run` took 12 min 29 s on 29 cores of a Xeon, in one run. Then the chain's random faults, its longest class, got their own pool: JUnit's had limited their parallel stream to three threads (174 s, then 65 s on 32 cores).
