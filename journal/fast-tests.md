@@ -25,3 +25,4 @@ The changes were not timed apart, since the machine was never quiet.
 ## Result
 
 `.ci/run` took 12 min 29 s on 29 cores of a Xeon, in one run. Then the chain's random faults, its longest class, got their own pool: JUnit's had limited their parallel stream to three threads (174 s, then 65 s on 32 cores).
+With that, it took 9 min 59 s on 32 cores. The fast tier took 86 s, where the aim is 60; 36 s of that is `AdvertisedCapacityTest`, which is not yet marked as slow. Each figure is one run.

@@ -23,3 +23,6 @@ While hedges were being shed, their limit stopped falling at a quarter, so some 
 | Zero | 1 | 3 |
 
 A hedge that finds an idle worker or an empty queue is still admitted.
+
+On the stored incidents 8100200 to 8100319, the change alone moved the mean loss from 5,424.7 to 5,421.8 requests, and from 61.8 to 61.5 bookings.
+With and without it, 8100225 and 8100269 are `degraded` and break `recovery`, where the recorded results have no such break. Both have HTTP/1.1 riders. The first loses 17,358 requests against 1,619. The cause is not traced.

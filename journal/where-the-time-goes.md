@@ -89,3 +89,18 @@ Per request includes the JIT, the collector and the other threads. The off colum
 3. Give a gateway several loops.
 4. Batch the store's writes and syncs at high rates.
 5. For the default job's wall time: end the warm-up when compiling ends, and check each run as soon as it has ended.
+
+## With the cheaper generator (9977eba6)
+
+The default job on the same kind of machine, alternating with 0.4.0, three runs each. All six gave both verdicts, and controls on lost nothing.
+
+| | 0.4.0 | 9977eba6 |
+|---|--:|--:|
+| Whole command, against a limit of 95 s | 129.5–135.3 s | 130.3–132.1 s |
+| Start: half, 90% and all processes finished, medians | 4.5, 5.4, 5.6 s | 5.0, 5.9, 5.9 s |
+| Warm-up; drain; read-back, medians | 15.0; 2.1; 1.7 s | 15.0; 2.0; 1.7 s |
+| Generators' cores of Java code, controls off | 0.57–0.59 | 0.33–0.35 |
+| Gateways' cores of Java code, and of collection, controls off | 1.39–1.55, 0.93–1.35 | 1.39–1.53, 1.03–1.16 |
+| Typical request, and slowest 1%, controls on | 3.0–3.2, 20.5–21.6 ms | 2.8, 20.4–20.5 ms |
+
+Only the generators' cost changed clearly. The order of the work above stands.
