@@ -67,6 +67,9 @@ final class EventLogFormat {
     if (version < 3 && run.path("limits") instanceof ObjectNode limits) {
       limits.putNull("max_p99_latency_ms");
     }
+    if (run.path("limits") instanceof ObjectNode limits && !limits.has("broken_promises")) {
+      limits.putArray("broken_promises");
+    }
   }
 
   /** Gives an event of version 1 the fields that were added since. */

@@ -115,13 +115,22 @@ public record RunDescription(
     }
   }
 
-  /** The highest figures with which a run passes; null for no limit. */
+  /**
+   * The highest figures with which a run passes; null for no limit.
+   *
+   * @param brokenPromises the names of the promises whose failure does not fail the run
+   */
   public record Limits(
       @Nullable Long maxLostRequests,
       @Nullable Long maxLostBookings,
       @Nullable Double maxRecoverySeconds,
-      @Nullable Double maxP99LatencyMs) {
-    public static final Limits NONE = new Limits(null, null, null, null);
+      @Nullable Double maxP99LatencyMs,
+      List<String> brokenPromises) {
+    public static final Limits NONE = new Limits(null, null, null, null, List.of());
+
+    public Limits {
+      brokenPromises = List.copyOf(brokenPromises);
+    }
   }
 
   /**

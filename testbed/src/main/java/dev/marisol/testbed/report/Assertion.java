@@ -139,6 +139,9 @@ record Assertion(String name, Status status, String message, List<String> exampl
         || (expected == Verdict.DEGRADED && promise == Promise.RECOVERY)) {
       return Optional.of("the scenario expects the verdict " + Formats.formatName(expected));
     }
+    if (result.run().limits().brokenPromises().contains(Formats.formatName(promise))) {
+      return Optional.of("the scenario lists it in broken_promises");
+    }
     return promise == Promise.SHED_LATENCY && result.run().isExternalService()
         ? Optional.of("the 50 ms are the chain's promise, which your service has not made")
         : Optional.empty();

@@ -1,8 +1,10 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ControlSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +16,13 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
   public static final Expectation NONE = new Expectation(null, RunDescription.Limits.NONE);
 
   private static final List<String> VERDICTS = List.of("recovered", "collapsed", "degraded");
+
+  /** No scenario may declare a safety promise as broken. */
+  private static final List<String> BREAKABLE_PROMISES =
+      Arrays.stream(Promise.values())
+          .filter(promise -> !promise.isSafety())
+          .map(promise -> promise.name().toLowerCase(Locale.ROOT))
+          .toList();
 
   /** Returns the key of {@code expectations} that selects {@code controls}, in any spelling. */
   public static Optional<String> findKey(
@@ -43,7 +52,8 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
             "max_lost_requests",
             "max_lost_bookings",
             "max_recovery_seconds",
-            "max_p99_latency_ms"));
+            "max_p99_latency_ms",
+            "broken_promises"));
     Verdict verdict = readVerdict(entry.get("verdict"));
     Field seconds = entry.get("max_recovery_seconds");
     if (!seconds.isAbsent() && verdict != null && verdict != Verdict.RECOVERED) {
@@ -55,7 +65,15 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
             readCount(entry.get("max_lost_requests")),
             readCount(entry.get("max_lost_bookings")),
             readLimit(seconds, Field.MAX_DURATION.toSeconds()),
-            readLimit(entry.get("max_p99_latency_ms"), Field.MAX_DURATION.toMillis())));
+            readLimit(entry.get("max_p99_latency_ms"), Field.MAX_DURATION.toMillis()),
+            readBrokenPromises(entry.get("broken_promises"))));
+  }
+
+  private static List<String> readBrokenPromises(Field field) {
+    return field.readList().stream()
+        .map(promise -> promise.readChoice(BREAKABLE_PROMISES))
+        .distinct()
+        .toList();
   }
 
   private static @Nullable Verdict readVerdict(Field field) {

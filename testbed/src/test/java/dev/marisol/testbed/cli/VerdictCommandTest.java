@@ -123,6 +123,21 @@ class VerdictCommandTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"shed_latency, 0", "amplification, 1"})
+  void reportsDeclaredBrokenPromiseAsFailedWithoutFailingTheRun(
+      String declaredPromise, int expectedStatus) throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        faults: [{at: 2s, type: cpu_limit, target: gateway, cpu: 0.01, duration: 2s}]
+        expect: {controls_on: {broken_promises: [%s]}}
+        """
+                .formatted(declaredPromise);
+    assertThat(runScenario(yaml, "0.04", "on")).isEqualTo(expectedStatus);
+    assertThat(readFirstRun().at("/promises/shed_latency").toString()).contains("\"fail\"");
+  }
+
+  @ParameterizedTest
   @CsvSource({"0.0001, 1000, 0", "0.0001, 300, 1", "1, 1000, 1"})
   void reportsSlowLossesAndLimitsLatency(
       String errorShare, int maxP99LatencyMs, int expectedFailures) throws IOException {

@@ -41,6 +41,7 @@ class TriggerTest {
       expect: {controls_on: {max_lost: 1}} | unknown key expect.controls_on.max_lost
       expect: {controls_on: {max_lost_requests: -1}} | max_lost_requests must be an integer from 0
       expect: {controls_on: {verdict: collapsed, max_recovery_seconds: 1}} | needs the verdict recovered
+      expect: {controls_on: {broken_promises: [durability]}} | broken_promises.0 must be one of shed_latency
       """)
   void refusesBadTriggerOrExpectation(String yaml, String expected) {
     assertThatThrownBy(() -> resolve(yaml))
