@@ -8,6 +8,14 @@ import dev.marisol.controls.Scheduler;
  */
 public interface EventLoop extends Scheduler {
 
+  /**
+   * Returns the present time, for a measurement within one callback. {@link #nanoTime} may stand
+   * still during a callback, though never before the arrival of its input or this reading.
+   */
+  default long readClock() {
+    return nanoTime();
+  }
+
   /** Runs {@code task} on this loop after the current task, in submission order. */
   void execute(Runnable task);
 

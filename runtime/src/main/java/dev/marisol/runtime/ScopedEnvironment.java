@@ -47,6 +47,11 @@ public final class ScopedEnvironment {
     }
 
     @Override
+    public long readClock() {
+      return parent.readClock();
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
       return parent.schedule(
           delayNanos,

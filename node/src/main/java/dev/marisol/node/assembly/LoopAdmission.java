@@ -49,7 +49,7 @@ final class LoopAdmission implements RequestHandler {
       RequestHandler next) {
     queue =
         new EventLoopQueue(
-            loop,
+            loop::readClock,
             loop::getLagNanos,
             loop::hasUnreadInput,
             loop::executeAfterPoll,

@@ -60,6 +60,8 @@ final class NodeRuntime {
       networkLoops.add(raft);
       replication =
           new Environment.Replication(raft.loop(), raft.transport(), storage, launch.generations());
+    } else {
+      requests.loop().runAndWait(requests.loop()::enableClockCaching);
     }
     environment =
         new Environment(requests.loop(), requests.transport(), createRandom(launch), replication);

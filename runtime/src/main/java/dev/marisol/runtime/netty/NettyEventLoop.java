@@ -56,6 +56,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           (message, cause) -> LoggerFactory.getLogger(NettyEventLoop.class).warn(message, cause));
   private @Nullable Throwable failure;
   private int acceptCount;
+  private boolean isClockCachingEnabled;
+
+  /** Whether {@link #cachedNanos} was read in the current callback. */
+  private boolean isClockCached;
+
+  private long cachedNanos;
 
   private NettyEventLoop(String threadName, PollSchedule schedule, NanoClock clock) {
     this.clock = clock;
@@ -76,9 +82,32 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return loop;
   }
 
+  /**
+   * Makes {@link #nanoTime} read the clock at most once for each socket read, timer, task or write.
+   * Call it on the loop.
+   *
+   * <p>That saves about a sixth of a busy node's CPU. No other process can tell it from a loop that
+   * ran each callback at once and then stalled, so freshness proofs hold. It is off by default,
+   * since code that times a blocking call, or dates what another thread has written, would need
+   * {@link #readClock}. See journal/rpc-request-path.md.
+   */
+  public void enableClockCaching() {
+    isClockCachingEnabled = true;
+  }
+
   @Override
   public long nanoTime() {
-    return clock.nanoTime();
+    return isClockCached && isLoopThread() ? cachedNanos : readClock();
+  }
+
+  @Override
+  public long readClock() {
+    long nowNanos = clock.nanoTime();
+    if (isClockCachingEnabled && isLoopThread()) {
+      cachedNanos = nowNanos;
+      isClockCached = true;
+    }
+    return nowNanos;
   }
 
   @Override
@@ -119,7 +148,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getBusyNanos() {
-    return pacer.getBusyNanos(nanoTime());
+    return pacer.getBusyNanos(readClock());
   }
 
   @Override
@@ -199,6 +228,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Starts the next iteration without a wait, since the connection's first input may be there. */
   void recordAccept() {
+    invalidateClock();
     recordInput();
     pacer.requestPoll();
     if (++acceptCount >= Sockets.MAX_ACCEPTS_PER_POLL) {
@@ -206,11 +236,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  /** Makes the next {@link #nanoTime} read the clock. */
+  void invalidateClock() {
+    isClockCached = false;
+  }
+
   void addFlush(Runnable flush) {
     flushes.add(flush);
   }
 
+  private boolean isLoopThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
   private void recordRead(boolean isFull) {
+    invalidateClock();
     pacer.recordSocketRead();
     if (isFull) {
       pacer.recordUnreadInput();
@@ -236,7 +276,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** A method of its own, since the JIT would take minutes to replace the running loop. */
   private void runIteration() {
     pollSockets();
-    pacer.recordEvents(timers.runDueTasks(nanoTime()));
+    runDueTimers();
     runTasks();
     flushConnections();
     if (failure != null) {
@@ -252,7 +292,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     while (!tasksAfterPoll.isEmpty()) {
       tasks.add(tasksAfterPoll.remove());
     }
-    long nowNanos = nanoTime();
+    long nowNanos = clock.nanoTime();
+    invalidateClock();
     boolean hasWork = !tasks.isEmpty() || !flushes.isEmpty();
     LoopPacer.Wait wait = pacer.beginWait(nowNanos, hasWork, timers.getNextDeadlineNanos());
     long waitNanos = pacer.getPlannedWakeNanos() - nowNanos;
@@ -275,8 +316,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private void endWait() {
     if (pacer.isWaiting()) {
-      pacer.endWait(nanoTime());
+      pacer.endWait(readClock());
     }
+  }
+
+  private void runDueTimers() {
+    long nowNanos = readClock();
+    int timerCount = 0;
+    for (Runnable task; (task = timers.pollDueTask(nowNanos)) != null; timerCount++) {
+      runCallback(task);
+    }
+    pacer.recordEvents(timerCount);
+  }
+
+  private void runCallback(Runnable callback) {
+    invalidateClock();
+    callback.run();
   }
 
   private void runTasks() {
@@ -284,13 +339,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       if (!pacer.isBatching()) {
         flushConnections();
       }
-      tasks.remove().run();
+      runCallback(tasks.remove());
     }
   }
 
   private void flushConnections() {
     for (int count = flushes.size(); count > 0; count--) {
-      flushes.remove().run();
+      runCallback(flushes.remove());
     }
   }
 }

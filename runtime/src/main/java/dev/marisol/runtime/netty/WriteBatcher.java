@@ -146,6 +146,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     if (lastQueuedWrite != null && lastQueuedWrite.isDone()) {
       lastQueuedWrite = null;
     }
+    loop.invalidateClock();
     outputCheck.accept(output);
     if (lastQueuedWrite == null && channel instanceof UnixChannel socket) {
       output.skipBytes(writeToSocket(socket, output));

@@ -1,9 +1,14 @@
 package dev.marisol.runtime.rpc;
 
+import static dev.marisol.runtime.rpc.CallTable.NO_SLOT;
+
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,72 +22,57 @@ public final class PendingCalls {
   private static final int MAX_SEARCH_STEPS = 8;
 
   private final EventLoop loop;
-  private final CallTable callsById = new CallTable();
-  private @Nullable PendingCall head;
-  private @Nullable PendingCall tail;
+  private final CallTable calls = new CallTable();
+  private final Runnable expiryTask = this::expireCalls;
+
+  /** The timers of the calls that expire before their position in the list, by call id. */
+  private final Map<Long, Timer> ownTimers = new HashMap<>();
+
   private @Nullable Timer timer;
   private long timerNanos;
 
-  public PendingCalls(EventLoop loop) {
+  PendingCalls(EventLoop loop) {
     this.loop = loop;
   }
 
   public int size() {
-    return callsById.size();
+    return calls.size();
   }
 
   public boolean contains(long callId) {
-    return callsById.contains(callId);
+    return calls.findSlot(callId) != NO_SLOT;
   }
 
-  /** Adds a call that fails with {@link CallFailure#TIMEOUT} at {@code expiryNanos}. */
-  public void add(long callId, long expiryNanos, ReplyHandler handler) {
-    PendingCall previous = tail;
-    for (int step = 0;
-        step < MAX_SEARCH_STEPS && previous != null && previous.expiryNanos > expiryNanos;
-        step++) {
-      previous = previous.previous;
+  /**
+   * Adds a call that fails with {@link CallFailure#TIMEOUT} at {@code expiryNanos}.
+   *
+   * @return its id, which exceeds that of every earlier call
+   */
+  long add(long expiryNanos, ReplyHandler handler) {
+    calls.reserveSlot();
+    int previousSlot = calls.getLastSlot();
+    for (int step = 0; step < MAX_SEARCH_STEPS && expiresAfter(previousSlot, expiryNanos); step++) {
+      previousSlot = calls.getPreviousSlot(previousSlot);
     }
-    PendingCall call =
-        new PendingCall(
-            callId,
-            previous == null ? expiryNanos : Math.max(expiryNanos, previous.expiryNanos),
-            handler);
-    if (call.expiryNanos != expiryNanos) {
-      call.ownTimer =
-          loop.schedule(Math.max(0, expiryNanos - loop.nanoTime()), () -> expireCall(call));
-    }
-    callsById.add(call);
-    linkCalls(call, previous == null ? head : previous.next);
-    linkCalls(previous, call);
+    long callId =
+        expiresAfter(previousSlot, expiryNanos)
+            ? insertWithOwnTimer(previousSlot, expiryNanos, handler)
+            : calls.insertCall(previousSlot, expiryNanos, handler);
     armTimer();
+    return callId;
   }
 
   /** Removes a call and returns its handler, or null if it has already ended. */
-  public @Nullable ReplyHandler remove(long callId) {
-    PendingCall call = callsById.remove(callId);
-    if (call == null) {
-      return null;
-    }
-    call.cancelOwnTimer();
-    linkCalls(call.previous, call.next);
-    // A dead call in the old generation would keep every later call alive through these links.
-    call.previous = null;
-    call.next = null;
-    call.nextInBucket = null;
-    return call.handler;
+  @Nullable ReplyHandler remove(long callId) {
+    int slot = calls.findSlot(callId);
+    return slot == NO_SLOT ? null : removeCall(slot);
   }
 
   /** Fails every call that is pending now, in about expiry order. */
-  public void failAll(CallFailure failure) {
-    PendingCall call = head;
-    head = null;
-    tail = null;
-    callsById.clear();
-    for (; call != null; call = call.next) {
-      call.cancelOwnTimer();
-      call.handler.onFailure(failure);
-    }
+  void failAll(CallFailure failure) {
+    List<ReplyHandler> handlers = removeCalls(slot -> true);
+    calls.clear();
+    handlers.forEach(handler -> handler.onFailure(failure));
   }
 
   /**
@@ -90,69 +80,80 @@ public final class PendingCalls {
    * order.
    */
   public void failMatching(Predicate<ReplyHandler> filter, CallFailure failure) {
-    failCalls(call -> filter.test(call.handler), failure);
+    removeCalls(slot -> filter.test(calls.getHandler(slot)))
+        .forEach(handler -> handler.onFailure(failure));
   }
 
   /** Fails the calls that are pending now and whose id is below {@code callId}. */
   void failEarlierCalls(long callId, CallFailure failure) {
-    failCalls(call -> call.callId < callId, failure);
-  }
-
-  private void failCalls(Predicate<PendingCall> filter, CallFailure failure) {
-    List<PendingCall> matches = new ArrayList<>();
-    for (PendingCall call = head; call != null; call = call.next) {
-      if (filter.test(call)) {
-        matches.add(call);
-      }
-    }
-    matches.forEach(call -> remove(call.callId));
-    matches.forEach(call -> call.handler.onFailure(failure));
+    removeCalls(slot -> calls.getCallId(slot) < callId)
+        .forEach(handler -> handler.onFailure(failure));
   }
 
   /** Returns the handlers of the pending calls, in about expiry order. */
   public List<ReplyHandler> listHandlers() {
     List<ReplyHandler> handlers = new ArrayList<>(size());
-    for (PendingCall call = head; call != null; call = call.next) {
-      handlers.add(call.handler);
+    for (int slot = calls.getFirstSlot(); slot != NO_SLOT; slot = calls.getNextSlot(slot)) {
+      handlers.add(calls.getHandler(slot));
     }
     return handlers;
   }
 
-  private void linkCalls(@Nullable PendingCall previous, @Nullable PendingCall next) {
-    if (previous == null) {
-      head = next;
-    } else {
-      previous.next = next;
+  private boolean expiresAfter(int slot, long timeNanos) {
+    return slot != NO_SLOT && calls.getExpiryNanos(slot) > timeNanos;
+  }
+
+  private long insertWithOwnTimer(int previousSlot, long expiryNanos, ReplyHandler handler) {
+    long callId = calls.insertCall(previousSlot, calls.getExpiryNanos(previousSlot), handler);
+    ownTimers.put(
+        callId,
+        loop.schedule(
+            Math.max(0, expiryNanos - loop.nanoTime()),
+            () -> removeCall(calls.findSlot(callId)).onFailure(CallFailure.TIMEOUT)));
+    return callId;
+  }
+
+  private List<ReplyHandler> removeCalls(IntPredicate slotFilter) {
+    List<ReplyHandler> handlers = new ArrayList<>();
+    for (int slot = calls.getFirstSlot(); slot != NO_SLOT; ) {
+      int nextSlot = calls.getNextSlot(slot);
+      if (slotFilter.test(slot)) {
+        handlers.add(removeCall(slot));
+      }
+      slot = nextSlot;
     }
-    if (next == null) {
-      tail = previous;
-    } else {
-      next.previous = previous;
+    return handlers;
+  }
+
+  private ReplyHandler removeCall(int slot) {
+    Timer ownTimer = ownTimers.isEmpty() ? null : ownTimers.remove(calls.getCallId(slot));
+    if (ownTimer != null) {
+      ownTimer.cancel();
     }
+    return calls.removeCall(slot);
   }
 
   private void armTimer() {
-    if (head == null || (timer != null && timerNanos <= head.expiryNanos)) {
+    if (calls.size() == 0) {
       return;
     }
+    long expiryNanos = calls.getExpiryNanos(calls.getFirstSlot());
     if (timer != null) {
+      if (timerNanos <= expiryNanos) {
+        return;
+      }
       timer.cancel();
     }
-    timerNanos = head.expiryNanos;
-    timer = loop.schedule(Math.max(0, timerNanos - loop.nanoTime()), this::expireCalls);
+    timerNanos = expiryNanos;
+    timer = loop.schedule(Math.max(0, timerNanos - loop.nanoTime()), expiryTask);
   }
 
   private void expireCalls() {
     long nowNanos = loop.nanoTime();
-    while (head != null && head.expiryNanos <= nowNanos) {
-      expireCall(head);
+    while (calls.size() > 0 && calls.getExpiryNanos(calls.getFirstSlot()) <= nowNanos) {
+      removeCall(calls.getFirstSlot()).onFailure(CallFailure.TIMEOUT);
     }
     timer = null;
     armTimer();
-  }
-
-  private void expireCall(PendingCall call) {
-    remove(call.callId);
-    call.handler.onFailure(CallFailure.TIMEOUT);
   }
 }

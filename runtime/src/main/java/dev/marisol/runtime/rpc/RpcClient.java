@@ -60,7 +60,6 @@ public final class RpcClient implements Caller {
   private final List<Frame.Request> unsentRequests = new ArrayList<>();
   private State state = State.IDLE;
   private @Nullable Connection connection;
-  private long lastCallId = Frame.ONE_WAY;
   private long reconnectNanos = MIN_RECONNECT_NANOS;
 
   public RpcClient(
@@ -114,10 +113,10 @@ public final class RpcClient implements Caller {
     }
     long nowNanos = loop.nanoTime();
     long expiryNanos = nowNanos + timeoutNanos;
-    pendingCalls.add(++lastCallId, expiryNanos, handler);
+    long callId = pendingCalls.add(expiryNanos, handler);
     Frame.Request frame =
         new Frame.Request(
-            lastCallId,
+            callId,
             nowNanos,
             context.deadline().equals(Deadline.NONE)
                 ? 0
