@@ -12,7 +12,8 @@ record PlacedPreset(PeerLibrary library, ChainSettings settings, int nodeIndex, 
 
   @Override
   public AdmissionPolicy createStagePolicy() {
-    ChainSettings.Stage stage = settings.getStage(settings.topology().getTier(nodeIndex));
+    ChainSettings.Stage stage =
+        settings.getStage(settings.topology().getTier(nodeIndex)).getLoopShare();
     // A stage without a capacity holds no request, so a concurrency limit could never bind.
     return stage.capacity() == 0
         ? AdmissionPolicy.UNLIMITED

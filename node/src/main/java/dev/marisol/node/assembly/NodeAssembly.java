@@ -8,7 +8,6 @@ import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RequestHandler;
-import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.booking.BookingControls;
 import dev.marisol.services.booking.BookingService;
@@ -31,7 +30,7 @@ import dev.marisol.services.tier.NodeStage;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that picks each policy's implementation, and builds a node from them. */
@@ -81,21 +80,11 @@ public final class NodeAssembly {
         controls.has(Control.ADMISSION) || peer != null ? ConcurrencyPool.UNBOUNDED : staticPool;
   }
 
-  /** Builds a node and starts it listening. Call it on the node's event loop. */
+  /** Builds a node with one event loop, and starts it listening. Call it on that loop. */
   public static RunningNode startNode(
       ChainSettings settings, int nodeIndex, Environment environment) {
-    return startNode(settings, nodeIndex, environment, node -> node);
-  }
-
-  /** Starts a node whose incoming calls first pass the handler that {@code frontEnd} returns. */
-  public static RunningNode startNode(
-      ChainSettings settings,
-      int nodeIndex,
-      Environment environment,
-      Function<RunningNode, RequestHandler> frontEnd) {
-    RunningNode node = new RunningNode(settings, nodeIndex, environment);
-    new RpcServer(environment.loop(), frontEnd.apply(node), node::getBacklogNanos)
-        .listen(environment.transport());
+    RunningNode node = new LoopGroup(settings, nodeIndex, List.of(environment)).startLoop(0);
+    node.listen(node);
     return node;
   }
 
@@ -115,10 +104,11 @@ public final class NodeAssembly {
         : null;
   }
 
-  Service createService(NodeStage stage) {
+  Service createService(NodeStage stage, GatewayService.LoopIdentity identity) {
     return switch (tier) {
       case GATEWAY ->
-          new GatewayService(settings, nodeIndex, environment, stage, createGatewayControls(stage));
+          new GatewayService(
+              settings, nodeIndex, identity, environment, stage, createGatewayControls(stage));
       case BOOKING ->
           new BookingService(
               settings, nodeIndex, environment, stage, metrics, createBookingControls(stage));

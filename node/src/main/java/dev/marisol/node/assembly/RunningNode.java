@@ -6,15 +6,18 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.PollBudget;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.booking.BookingService;
 import dev.marisol.services.call.RecentReplies;
+import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -30,9 +33,13 @@ import dev.marisol.services.tier.StaticPool;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A started node, as its process or the simulation controls it. Confined to its event loop. */
+/**
+ * A started node, as its process or the simulation controls it. A gateway has one for each event
+ * loop of its {@link LoopGroup}. Confined to that loop.
+ */
 public final class RunningNode implements RiderHandler {
   private final int nodeIndex;
+  private final GatewayService.LoopIdentity identity;
   private final Tier tier;
   private final Environment environment;
   private final Metrics metrics = new Metrics();
@@ -49,12 +56,18 @@ public final class RunningNode implements RiderHandler {
   private @Nullable LoopAdmission admission;
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
-  RunningNode(ChainSettings settings, int nodeIndex, Environment environment) {
+  RunningNode(
+      ChainSettings settings,
+      int nodeIndex,
+      GatewayService.LoopIdentity identity,
+      Environment environment) {
+    this.identity = identity;
     this.settings = settings;
     this.nodeIndex = nodeIndex;
     this.environment = environment;
     tier = settings.topology().getTier(nodeIndex);
-    staticPool = new StaticPool(settings.getStage(tier), environment.loop(), metrics);
+    ChainSettings.Stage loopShare = settings.getStage(tier).getLoopShare();
+    staticPool = new StaticPool(loopShare, environment.loop(), metrics);
     replies = new RecentReplies(environment.loop(), settings.topology().countSlots());
     stage = ControlledStage.create(settings, tier, environment, metrics);
     if (stage instanceof CpuLimitedStage) {
@@ -64,9 +77,15 @@ public final class RunningNode implements RiderHandler {
     pollBudget =
         new PollBudget(
             settings.topology(), settings.cache().maxStalenessNanos(), environment.loop());
-    loadMeter = new LoadMeter(environment.loop(), metrics, settings.getStage(tier).cpuQuota());
+    loadMeter = new LoadMeter(environment.loop(), metrics, loopShare.cpuQuota());
     loadMeter.start();
     startService();
+  }
+
+  /** Accepts calls on this loop's RPC port, and passes them to {@code frontEnd}. */
+  public void listen(RequestHandler frontEnd) {
+    new RpcServer(environment.loop(), frontEnd, this::getBacklogNanos)
+        .listen(environment.transport());
   }
 
   @Override
@@ -196,7 +215,11 @@ public final class RunningNode implements RiderHandler {
     return service instanceof StoreService store ? Optional.of(store) : Optional.empty();
   }
 
-  long getBacklogNanos() {
+  LoadReport getLoadReport() {
+    return loadMeter.getReport();
+  }
+
+  private long getBacklogNanos() {
     return stage.getBacklogNanos() + getLoopBacklogNanos();
   }
 
@@ -215,7 +238,7 @@ public final class RunningNode implements RiderHandler {
         tier == Tier.GATEWAY || tier == Tier.BOOKING ? new ScopedEnvironment(environment) : null;
     NodeAssembly assembly = createAssembly(scope == null ? environment : scope.getEnvironment());
     applyControls(assembly);
-    service = assembly.createService(stage.getStage());
+    service = assembly.createService(stage.getStage(), identity);
     handler = scope == null ? service : new ReplaceableService(service, scope);
     if (router != null) {
       service.setMembership(router);

@@ -43,7 +43,7 @@ final class WorkerLimitedStage implements ControlledStage {
             : measured;
     stage =
         new WorkerStage(
-            settings.getStage(tier),
+            settings.getStage(tier).getLoopShare(),
             environment.loop(),
             clock,
             environment.random(),

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +32,28 @@ public final class HttpServer {
   private final Http1ResponseWriter responseWriter = new Http1ResponseWriter();
   private final ConnectionAdmission admission;
   private final ListeningSocket socket = new ListeningSocket();
+  private Binder binder;
   private long acceptedCount;
+
+  /** Opens the listening socket, at the start and after each overload. */
+  interface Binder {
+    CompletableFuture<SocketAddress> bindListener(
+        SocketAddress address, Consumer<Channel> initializer);
+
+    default void onListenerClosed() {}
+  }
 
   /**
    * Creates the server of a metrics or control port. Responses are subject to the delay of {@code
    * faults}.
    */
   public HttpServer(NettyEventLoop loop, NetworkFaults faults, HttpHandler handler) {
-    this(loop, faults, handler, HttpLimits.MAX_OPERATOR_CONNECTIONS);
-  }
-
-  /** Creates a server that holds at most {@code maxConnections}. */
-  public HttpServer(
-      NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, int maxConnections) {
     this(
         loop,
         faults,
         handler,
         HttpLimits.REQUEST_TIMEOUT_NANOS,
-        new ConnectionTable(maxConnections, HttpLimits.MAX_BUFFERED_BYTES));
+        new ConnectionTable(HttpLimits.MAX_OPERATOR_CONNECTIONS, HttpLimits.MAX_BUFFERED_BYTES));
   }
 
   HttpServer(
@@ -65,6 +69,7 @@ public final class HttpServer {
     this.connections = connections;
     this.scheduler = new ReadScheduler(loop);
     this.admission = new ConnectionAdmission(loop, handler::getMaxAcceptWaitNanos, socket);
+    binder = (address, initializer) -> Sockets.listen(loop, address, initializer);
   }
 
   /**
@@ -86,8 +91,19 @@ public final class HttpServer {
 
   /** Starts listening, and returns the bound address. */
   public CompletableFuture<InetSocketAddress> listen(InetSocketAddress address) {
-    return Sockets.listen(loop, address, this::buildPipeline)
+    return binder
+        .bindListener(address, this::acceptConnection)
         .thenApply(InetSocketAddress.class::cast);
+  }
+
+  /** Must precede {@link #listen}. */
+  void setBinder(Binder newBinder) {
+    binder = newBinder;
+  }
+
+  /** Serves a connection that another loop has accepted. Called from that loop. */
+  void adoptConnection(Channel channel) {
+    Sockets.adoptConnection(loop, channel, adopted -> buildPipeline(adopted, InputState.FRESH));
   }
 
   /** Returns how many connections the server has accepted. */
@@ -112,6 +128,7 @@ public final class HttpServer {
       // Netty is still accepting from the socket.
       Channel closed = requireNonNull(channel);
       loop.execute(() -> Sockets.close(closed));
+      binder.onListenerClosed();
     }
 
     @Override
@@ -120,13 +137,12 @@ public final class HttpServer {
       loop.execute(
           () -> {
             var unused =
-                Sockets.listen(loop, requireNonNull(address), HttpServer.this::buildPipeline);
+                binder.bindListener(requireNonNull(address), HttpServer.this::acceptConnection);
           });
     }
   }
 
-  private void buildPipeline(Channel channel) {
-    acceptedCount++;
+  private void acceptConnection(Channel channel) {
     socket.setChannel(channel.parent());
     // No connection has waited for longer than the loop lags.
     boolean mayBeOld =
@@ -134,6 +150,11 @@ public final class HttpServer {
             > Math.min(ArrivalEstimator.MAX_NORMAL_LAG_NANOS, handler.getMaxAcceptWaitNanos());
     InputState state = mayBeOld ? InputState.readFrom(channel) : InputState.FRESH;
     admission.recordAccept(state.ageNanos());
+    buildPipeline(channel, state);
+  }
+
+  private void buildPipeline(Channel channel, InputState state) {
+    acceptedCount++;
     if (ServerConnection.isAbandoned(state)) {
       Sockets.close(channel);
       return;

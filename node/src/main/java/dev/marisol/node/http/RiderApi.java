@@ -37,11 +37,20 @@ public final class RiderApi implements HttpHandler {
   private final RequestHandler http1Gateway;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
+  private final int maxUnansweredCount;
   private State state = State.SERVING;
   private boolean isWarmingUp;
   private int unansweredCount;
 
+  /** Creates the API of a gateway with one event loop. */
   public RiderApi(Inventory inventory, ShadowTrains shadowTrains, RiderHandler gateway) {
+    this(inventory, shadowTrains, gateway, 1);
+  }
+
+  /** Creates the API of one of a gateway's {@code loopCount} event loops. */
+  public RiderApi(
+      Inventory inventory, ShadowTrains shadowTrains, RiderHandler gateway, int loopCount) {
+    maxUnansweredCount = MAX_UNANSWERED_REQUESTS / loopCount;
     http1Gateway = gateway::handleWithoutQueue;
     this.gateway = gateway;
     requestCodec = new RequestCodec(inventory, shadowTrains);
@@ -118,7 +127,7 @@ public final class RiderApi implements HttpHandler {
       RequestContext context,
       RequestHandler handler,
       Consumer<Response> responder) {
-    if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
+    if (unansweredCount == maxUnansweredCount) {
       shedRequest(
           request, context, reply -> responder.accept(responseCodec.encode(request, reply)));
       return;

@@ -2,27 +2,23 @@ package dev.marisol.node.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import dev.marisol.node.assembly.NodeAssembly;
+import dev.marisol.node.assembly.LoopGroup;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.http.Problem;
 import dev.marisol.node.http.Request;
 import dev.marisol.node.http.Response;
-import dev.marisol.node.http.RiderApi;
-import dev.marisol.node.http.ShadowTrains;
-import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.StoreService;
-import dev.marisol.services.tier.Metric;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +48,12 @@ final class NodeProcess implements NodeCommand.Handler {
   private final NettyEventLoop loop;
   private final NettyEventLoop reportingLoop =
       NettyEventLoop.start("reporting", PollSchedule.IMMEDIATE);
+  private final LoopGroup loops;
+
+  /** The services of {@link #loop}, which is the only one outside a gateway. */
   private final RunningNode node;
-  private final RiderApi riderApi;
-  private final @Nullable GatewayDrain drain;
+
+  private final @Nullable GatewayFrontEnd frontEnd;
 
   /** Confined to {@link #loop}. */
   private boolean publishesMarks;
@@ -65,7 +64,7 @@ final class NodeProcess implements NodeCommand.Handler {
     topology = launch.settings().topology();
     tier = topology.getTier(launch.nodeIndex());
     runtime = new NodeRuntime(launch);
-    loop = runtime.getLoop();
+    loop = runtime.listRequestLoops().get(0).loop();
     for (NodeCommand command : launch.initialCommands()) {
       if (command instanceof NodeCommand.SetConditions initial) {
         runtime.setConditions(initial.conditions());
@@ -73,14 +72,16 @@ final class NodeProcess implements NodeCommand.Handler {
         runtime.setAddress(move);
       }
     }
-    Environment environment = runtime.getEnvironment();
-    node = loop.callAndWait(() -> startNode(environment));
-    riderApi =
-        new RiderApi(launch.settings().inventory(), ShadowTrains.deriveFrom(launch.token()), node);
-    drain =
-        tier == Tier.GATEWAY
-            ? new GatewayDrain(topology.getTierIndex(launch.nodeIndex()), loop, riderApi)
-            : null;
+    loops = new LoopGroup(launch.settings(), launch.nodeIndex(), runtime.listEnvironments());
+    List<NodeRuntime.NetworkLoop> requestLoops = runtime.listRequestLoops();
+    List<RunningNode> nodes = new ArrayList<>();
+    // The first loop starts last, since its RPC port needs the others.
+    for (int index = requestLoops.size() - 1; index >= 0; index--) {
+      int loopIndex = index;
+      nodes.add(0, requestLoops.get(index).loop().callAndWait(() -> startLoop(loopIndex)));
+    }
+    node = nodes.get(0);
+    frontEnd = tier == Tier.GATEWAY ? new GatewayFrontEnd(launch, requestLoops, nodes) : null;
   }
 
   /** Starts a node, and returns once it listens. {@code events} is called on one thread. */
@@ -108,28 +109,27 @@ final class NodeProcess implements NodeCommand.Handler {
   @Override
   public void setConditions(NodeCommand.SetConditions command) {
     runtime.setConditions(command.conditions());
-    loop.runAndWait(() -> node.setConditions(command.conditions()));
+    runOnEachLoop(running -> running.setConditions(command.conditions()));
   }
 
   @Override
   public void setWarmUp(NodeCommand.SetWarmUp command) {
-    loop.runAndWait(() -> riderApi.setWarmUp(command.enabled()));
+    if (frontEnd != null) {
+      frontEnd.setWarmUp(command.enabled());
+    }
   }
 
   @Override
   public void setControls(NodeCommand.SetControls command) {
-    loop.runAndWait(() -> node.setControls(command.settings()));
+    runOnEachLoop(running -> running.setControls(command.settings()));
   }
 
   @Override
   public void setMembership(NodeCommand.SetMembership command) {
-    loop.runAndWait(
-        () -> {
-          node.setMembership(command.membership());
-          if (drain != null) {
-            drain.setMembership(command.membership());
-          }
-        });
+    runOnEachLoop(running -> running.setMembership(command.membership()));
+    if (frontEnd != null) {
+      frontEnd.setMembership(command.membership());
+    }
   }
 
   @Override
@@ -139,17 +139,17 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void expireQueue() {
-    loop.runAndWait(node::expireQueue);
+    runOnEachLoop(RunningNode::expireQueue);
   }
 
   @Override
   public void flushCache() {
-    loop.runAndWait(node::flushCache);
+    runOnEachLoop(RunningNode::flushCache);
   }
 
   @Override
   public void preloadCache(NodeCommand.PreloadCache preload) {
-    loop.runAndWait(() -> node.preloadCache(preload.state()));
+    runOnEachLoop(running -> running.preloadCache(preload.state()));
     if (preload.state().keys().size() + preload.state().countedKeys().size()
         >= MIN_COLLECTED_PRELOAD_SIZE) {
       System.gc();
@@ -184,9 +184,11 @@ final class NodeProcess implements NodeCommand.Handler {
   }
 
   /** A replica gets its mark in the same task, since it could lead by the next one. */
-  private RunningNode startNode(Environment environment) {
-    RunningNode started =
-        NodeAssembly.startNode(launch.settings(), launch.nodeIndex(), environment);
+  private RunningNode startLoop(int loopIndex) {
+    RunningNode started = loops.startLoop(loopIndex);
+    if (loopIndex == 0) {
+      started.listen(loops.addLoadReports(started));
+    }
     for (NodeCommand command : launch.initialCommands()) {
       if (command instanceof NodeCommand.RequireMark requirement) {
         applyMark(started, requirement);
@@ -206,32 +208,26 @@ final class NodeProcess implements NodeCommand.Handler {
         .listen(new InetSocketAddress(launch.bindHost(), address.metricsPort()))
         .join();
     runtime.waitUntilListening();
-    if (tier == Tier.GATEWAY) {
-      HttpServer server =
-          new HttpServer(
-              loop,
-              runtime.getFaults(),
-              riderApi,
-              HttpServer.getMaxRiderConnections(readDescriptorLimit(), topology.countNodes()));
-      loop.runAndWait(
-          () -> node.getMetrics().bind(Metric.CONNECTIONS_ACCEPTED, server::getAcceptedCount));
-      server.listen(new InetSocketAddress(launch.bindHost(), address.tierPort())).join();
+    if (frontEnd != null) {
+      frontEnd.listen(new InetSocketAddress(launch.bindHost(), address.tierPort()));
     }
   }
 
-  private static long readDescriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            && unix.getMaxFileDescriptorCount() > 0
-        ? unix.getMaxFileDescriptorCount()
-        : Long.MAX_VALUE;
+  private void runOnEachLoop(Consumer<RunningNode> command) {
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    loop.runAndWait(() -> loops.runCommand(command, () -> completion.complete(true)));
+    completion.join();
   }
 
   private void publishSamples() {
-    publishEvent(takeSample());
-    if (publishesMarks) {
-      var unused = publishMark();
-    }
-    loop.schedule(getSampleIntervalNanos(), this::publishSamples);
+    takeSample(
+        sample -> {
+          publishEvent(sample);
+          if (publishesMarks) {
+            var unused = publishMark();
+          }
+          loop.schedule(getSampleIntervalNanos(), this::publishSamples);
+        });
   }
 
   /** In a tier of hundreds of nodes, sampling every 500 ms takes a tenth of the tier's CPU. */
@@ -244,9 +240,12 @@ final class NodeProcess implements NodeCommand.Handler {
         : SAMPLE_NANOS;
   }
 
-  private NodeEvent.MetricsRead takeSample() {
-    return new NodeEvent.MetricsRead(
-        System.nanoTime(), Arrays.stream(node.getMetrics().takeSnapshot()).boxed().toList());
+  private void takeSample(Consumer<NodeEvent.MetricsRead> onDone) {
+    loops.takeSnapshot(
+        values ->
+            onDone.accept(
+                new NodeEvent.MetricsRead(
+                    System.nanoTime(), Arrays.stream(values).boxed().toList())));
   }
 
   private void publishEvent(NodeEvent event) {
@@ -259,8 +258,10 @@ final class NodeProcess implements NodeCommand.Handler {
     } else if (!request.isRead()) {
       responder.accept(Problem.rejectMethod("GET, HEAD"));
     } else {
-      NodeEvent.MetricsRead sample = loop.callAndWait(this::takeSample);
-      responder.accept(PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample));
+      CompletableFuture<NodeEvent.MetricsRead> sample = new CompletableFuture<>();
+      loop.runAndWait(() -> takeSample(sample::complete));
+      responder.accept(
+          PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample.join()));
     }
   }
 }

@@ -24,24 +24,26 @@ import org.jspecify.annotations.Nullable;
 /** The event loops, transports and storage of one node process. */
 final class NodeRuntime {
   private final List<NetworkLoop> networkLoops = new ArrayList<>();
-  private final NetworkLoop requests;
-  private final Environment environment;
+  private final List<NetworkLoop> requestLoops;
+  private final List<Environment> environments = new ArrayList<>();
   private @Nullable FileStorage storage;
 
-  private record NetworkLoop(
+  record NetworkLoop(
       NettyEventLoop loop, NetworkFaults faults, NettyTransport transport, AddressBook addresses) {}
 
   NodeRuntime(NodeLaunch launch) throws IOException {
     Tier tier = launch.settings().topology().getTier(launch.nodeIndex());
-    requests =
-        createNetworkLoop(
-            launch,
-            NettyEventLoop.start(
-                "requests", PollSchedules.readEnvironment().getSchedule(tier), NanoClock.SYSTEM),
-            new ProtocolCodec(),
-            NodeAddress::rpcPort,
-            /* isFailStop= */ false);
-    networkLoops.add(requests);
+    PollSchedule schedule = PollSchedules.readEnvironment().getSchedule(tier);
+    for (int index = 0; index < launch.settings().getStage(tier).eventLoopCount(); index++) {
+      networkLoops.add(
+          createNetworkLoop(
+              launch,
+              NettyEventLoop.start("requests-" + index, schedule, NanoClock.SYSTEM),
+              new ProtocolCodec(),
+              NodeAddress::rpcPort,
+              /* isFailStop= */ false));
+    }
+    requestLoops = List.copyOf(networkLoops);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
       try {
@@ -61,24 +63,23 @@ final class NodeRuntime {
       replication =
           new Environment.Replication(raft.loop(), raft.transport(), storage, launch.generations());
     } else {
-      requests.loop().runAndWait(requests.loop()::enableClockCaching);
+      requestLoops.forEach(each -> each.loop().runAndWait(each.loop()::enableClockCaching));
     }
-    environment =
-        new Environment(requests.loop(), requests.transport(), createRandom(launch), replication);
+    SplittableRandom random = createRandom(launch);
+    for (NetworkLoop each : requestLoops) {
+      SplittableRandom loopRandom = environments.isEmpty() ? random : random.split();
+      environments.add(new Environment(each.loop(), each.transport(), loopRandom, replication));
+    }
   }
 
-  Environment getEnvironment() {
-    return environment;
+  /** Returns the environment of each of {@link #listRequestLoops}. */
+  List<Environment> listEnvironments() {
+    return environments;
   }
 
-  /** Returns the loop that serves requests. */
-  NettyEventLoop getLoop() {
-    return requests.loop();
-  }
-
-  /** Returns the faults of the loop that serves requests. */
-  NetworkFaults getFaults() {
-    return requests.faults();
+  /** Returns the loops that serve requests. Only the first accepts calls from other nodes. */
+  List<NetworkLoop> listRequestLoops() {
+    return requestLoops;
   }
 
   /** Blocks until the disk and every loop's links are under {@code conditions}. */
@@ -109,7 +110,10 @@ final class NodeRuntime {
   }
 
   void waitUntilListening() {
-    networkLoops.forEach(networkLoop -> networkLoop.transport().waitUntilListening());
+    requestLoops.get(0).transport().waitUntilListening();
+    networkLoops.stream()
+        .skip(requestLoops.size())
+        .forEach(replication -> replication.transport().waitUntilListening());
   }
 
   private static NetworkLoop createNetworkLoop(

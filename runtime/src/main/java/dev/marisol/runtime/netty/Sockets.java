@@ -8,6 +8,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -22,6 +24,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -32,9 +35,11 @@ import java.net.BindException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens stream sockets on a {@link NettyEventLoop}, with epoll on Linux and NIO elsewhere. */
@@ -83,32 +88,83 @@ public final class Sockets {
    */
   public static CompletableFuture<SocketAddress> listen(
       NettyEventLoop loop, SocketAddress address, Consumer<Channel> initializer) {
+    return bindListener(loop, createServer(loop, address, initializer), address);
+  }
+
+  /**
+   * Listens on a TCP port on which other loops of this process listen too. The kernel gives each
+   * new connection to one of them.
+   *
+   * @param tryHandOff sees each accepted connection first, and returns true if it has passed that
+   *     to {@link #adoptConnection}
+   */
+  public static CompletableFuture<SocketAddress> listenOnSharedPort(
+      NettyEventLoop loop,
+      SocketAddress address,
+      Consumer<Channel> initializer,
+      Predicate<Channel> tryHandOff) {
+    ServerBootstrap server =
+        createServer(loop, address, initializer)
+            .option(
+                EPOLL
+                    ? EpollChannelOption.SO_REUSEPORT
+                    : NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT),
+                true)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object accepted) {
+                    if (!tryHandOff.test((Channel) accepted)) {
+                      context.fireChannelRead(accepted);
+                    }
+                  }
+                });
+    return bindListener(loop, server, address);
+  }
+
+  /** Makes {@code loop} serve a connection that another has accepted. Called from that one. */
+  public static void adoptConnection(
+      NettyEventLoop loop, Channel channel, Consumer<Channel> initializer) {
+    channel.config().setAllocator(ALLOCATOR).setRecvByteBufAllocator(loop.getRequestBuffers());
+    channel.pipeline().addLast(createChildInitializer(loop, initializer));
+    var unused = loop.getIoLoop().register(channel);
+  }
+
+  private static ServerBootstrap createServer(
+      NettyEventLoop loop, SocketAddress address, Consumer<Channel> initializer) {
     ChannelFactory<ServerChannel> factory =
         address instanceof DomainSocketAddress
             ? EpollServerDomainSocketChannel::new
             : EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
-    ChannelFuture bind =
-        new ServerBootstrap()
-            .group(loop.getIoLoop())
-            .channelFactory(factory)
-            // By default the epoll transport accepts one connection in each poll.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator()
-                    .respectMaybeMoreData(false)
-                    .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
-            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
-            .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getRequestBuffers())
-            .childHandler(
-                new Initializer(
-                    channel -> {
-                      loop.recordAccept();
-                      // Ends a connection whose remote end was reset during a partition.
-                      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-                      initializer.accept(channel);
-                    }))
-            .bind(address);
+    return new ServerBootstrap()
+        .group(loop.getIoLoop())
+        .channelFactory(factory)
+        // By default the epoll transport accepts one connection in each poll.
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+        .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+        .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getRequestBuffers())
+        .childHandler(createChildInitializer(loop, initializer));
+  }
+
+  private static Initializer createChildInitializer(
+      NettyEventLoop loop, Consumer<Channel> initializer) {
+    return new Initializer(
+        channel -> {
+          loop.recordAccept();
+          // Ends a connection whose remote end was reset during a partition.
+          channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+          initializer.accept(channel);
+        });
+  }
+
+  private static CompletableFuture<SocketAddress> bindListener(
+      NettyEventLoop loop, ServerBootstrap server, SocketAddress address) {
+    ChannelFuture bind = server.bind(address);
     CompletableFuture<SocketAddress> boundAddress = new CompletableFuture<>();
     bind.addListener(
         result -> {

@@ -8,6 +8,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.netty.PollSchedule;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
   private List<SimulatedTransport> ports = List.of();
   private @Nullable CpuModel cpuModel;
   private @Nullable SimulatedCpu cpu;
+  private long clockOffsetNanos;
 
   SimulatedNode(
       SimulatedWorld world,
@@ -57,6 +59,19 @@ public final class SimulatedNode {
   /** Starts a process with one loop and port. Its clock has a new seeded origin. */
   public Environment start() {
     return startProcess(null);
+  }
+
+  /** Starts a process with {@code loopCount} loops, each with a port, on one clock. */
+  public List<Environment> startLoops(int loopCount) {
+    List<Environment> environments = new ArrayList<>(List.of(start()));
+    List<SimulatedTransport> allPorts = new ArrayList<>(ports);
+    while (environments.size() < loopCount) {
+      SimulatedTransport port = openQueryPort();
+      allPorts.add(port);
+      environments.add(new Environment(port.loop, port, random.split(), null));
+    }
+    ports = List.copyOf(allPorts);
+    return environments;
   }
 
   /** Starts a process that also has a replication loop and port, and this node's disk. */
@@ -179,19 +194,16 @@ public final class SimulatedNode {
     if (isRunning()) {
       throw new IllegalStateException("node " + index + " is already running");
     }
-    long clockOffsetNanos = random.nextLong(MAX_CLOCK_OFFSET_NANOS);
+    clockOffsetNanos = random.nextLong(MAX_CLOCK_OFFSET_NANOS);
     cpu = cpuModel == null ? null : new SimulatedCpu(scheduler, cpuModel);
-    PollSchedule schedule = cpuModel == null ? PollSchedule.IMMEDIATE : cpuModel.schedule();
-    SimulatedTransport queries =
-        openPort(clockOffsetNanos, schedule, remote -> getMachine(remote).queryPort);
+    SimulatedTransport queries = openQueryPort();
     queryPort = queries;
     if (generations == null) {
       ports = List.of(queries);
       return new Environment(queries.loop, queries, random.split(), null);
     }
     SimulatedTransport replication =
-        openPort(
-            clockOffsetNanos, PollSchedule.IMMEDIATE, remote -> getMachine(remote).replicationPort);
+        openPort(PollSchedule.IMMEDIATE, remote -> getMachine(remote).replicationPort);
     replicationPort = replication;
     ports = List.of(queries, replication);
     return new Environment(
@@ -201,10 +213,19 @@ public final class SimulatedNode {
         new Environment.Replication(replication.loop, replication, disk, generations));
   }
 
+  private SimulatedTransport openQueryPort() {
+    return openPort(
+        cpuModel == null ? PollSchedule.IMMEDIATE : cpuModel.schedule(), this::findQueryPort);
+  }
+
+  /** See {@link SimulatedWorld#getPortIndex}. */
+  private @Nullable SimulatedTransport findQueryPort(int portIndex) {
+    List<SimulatedTransport> remotePorts = getMachine(portIndex % world.countNodes()).ports;
+    return remotePorts.isEmpty() ? null : remotePorts.get(portIndex / world.countNodes());
+  }
+
   private SimulatedTransport openPort(
-      long clockOffsetNanos,
-      PollSchedule schedule,
-      IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
+      PollSchedule schedule, IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     SimulatedLoop loop =
         cpu == null
             ? new InstantLoop(scheduler, clockOffsetNanos, this::handleCrash)

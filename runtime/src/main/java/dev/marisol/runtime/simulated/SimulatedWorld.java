@@ -41,6 +41,18 @@ public final class SimulatedWorld {
   }
 
   /**
+   * Returns the index with which a connection reaches the loop {@code loopIndex} of a process from
+   * {@link SimulatedNode#startLoops}. That of the first loop is {@code nodeIndex}.
+   */
+  public int getPortIndex(int nodeIndex, int loopIndex) {
+    return nodeIndex + loopIndex * nodes.size();
+  }
+
+  int countNodes() {
+    return nodes.size();
+  }
+
+  /**
    * Returns another machine with the index {@code nodeIndex}, an empty disk and no process. A node
    * connects to it only after {@link SimulatedNode#setAddress}.
    */

@@ -31,11 +31,16 @@ public record CacheLayout(ChainSettings settings, CacheControls controls) {
     return (int) Math.max(1, keyCount);
   }
 
-  /** Returns the size of each gateway's edge cache, or 0 without that control. */
+  /**
+   * Returns the size of one edge cache, or 0 without that control. Each event loop of a gateway has
+   * its own, and they share the gateway's budget.
+   */
   public int countEdgeEntries() {
     long keyCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     double share = mayEvict() ? EVICTING_EDGE_SHARE : EDGE_SHARE;
-    return controls.hasEdgeCache() ? (int) (share * (double) keyCount) : 0;
+    return controls.hasEdgeCache()
+        ? (int) (share * (double) keyCount) / settings.gatewayStage().eventLoopCount()
+        : 0;
   }
 
   /** Returns one booking node's share of the cache tier's capacity. */

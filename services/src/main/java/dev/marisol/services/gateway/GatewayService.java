@@ -39,6 +39,9 @@ public final class GatewayService implements Service, CacheHolder {
       Priority bookingPriority,
       ConcurrencyPool pool) {}
 
+  /** One of a gateway's event loops, and the state that all of them share. */
+  public record LoopIdentity(int loopIndex, FailureHistory failures) {}
+
   private final ChainSettings settings;
   private final EventLoop loop;
   private final Controls controls;
@@ -57,6 +60,7 @@ public final class GatewayService implements Service, CacheHolder {
   public GatewayService(
       ChainSettings settings,
       int nodeIndex,
+      LoopIdentity identity,
       Environment environment,
       ServiceStage stage,
       Controls controls) {
@@ -72,11 +76,15 @@ public final class GatewayService implements Service, CacheHolder {
     this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier));
     this.forwarder =
         controls.calls().hasBudget()
-            ? new RepeatClassifier(settings.riderTimeoutNanos(), loop, routes::call)
+            ? new RepeatClassifier(
+                settings.riderTimeoutNanos(), loop, identity.failures(), routes::call)
             : routes::call;
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =
-        new SplittableRandom(new SplittableRandom(loop.nanoTime()).nextLong() + nodeIndex);
+        new SplittableRandom(
+            new SplittableRandom(loop.nanoTime()).nextLong()
+                + nodeIndex
+                + ((long) identity.loopIndex() << Integer.SIZE));
     this.poller =
         controls.caches().countEdgeEntries() == 0
             ? null

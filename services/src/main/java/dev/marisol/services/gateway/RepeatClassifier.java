@@ -7,8 +7,6 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import java.util.Objects;
 
 /**
  * Lets a rider learn the outcome of a booking even if its booking node earns no retry, as on a
@@ -20,24 +18,22 @@ final class RepeatClassifier implements RequestHandler {
   /** Longer than a rider waits before its next retry, so a wave of retries stays marked. */
   private static final long MIN_HEALTHY_NANOS = 2 * Refusal.RETRY_AFTER_NANOS;
 
-  private static final int MAX_FAILED_BOOKINGS = 1024;
-
   private final NanoClock clock;
   private final RequestHandler next;
 
   /** The time from a booking's first failure in which its retries may belong to one request. */
   private final long requestLifetimeNanos;
 
-  /** When each booking first failed at this gateway, by the hash of its key and id. */
-  private final Int2LongLinkedOpenHashMap firstFailureTimes = new Int2LongLinkedOpenHashMap();
+  private final FailureHistory failures;
 
-  private long failureNanos;
-
-  RepeatClassifier(long riderTimeoutNanos, NanoClock clock, RequestHandler next) {
+  RepeatClassifier(
+      long riderTimeoutNanos, NanoClock clock, FailureHistory failures, RequestHandler next) {
     this.clock = clock;
+    this.failures = failures;
     this.next = next;
     requestLifetimeNanos = Math.max(riderTimeoutNanos, MIN_HEALTHY_NANOS);
-    failureNanos = clock.nanoTime();
+    // A service that has just started has no evidence that the chain is healthy.
+    failures.recordOriginalFailure(clock.nanoTime());
   }
 
   @Override
@@ -56,26 +52,18 @@ final class RepeatClassifier implements RequestHandler {
   }
 
   private boolean isLateRepeat(Message request, long startNanos) {
-    return startNanos - failureNanos >= MIN_HEALTHY_NANOS
+    return startNanos - failures.getOriginalFailureNanos() >= MIN_HEALTHY_NANOS
         && request instanceof RiderRequest.BookSeat booking
-        && startNanos - firstFailureTimes.getOrDefault(hashBooking(booking), startNanos)
-            >= requestLifetimeNanos;
+        && startNanos - failures.getFirstFailureNanos(booking, startNanos) >= requestLifetimeNanos;
   }
 
   private void recordFailure(Message request, boolean isOriginal) {
     long nowNanos = clock.nanoTime();
     if (isOriginal) {
-      failureNanos = nowNanos;
+      failures.recordOriginalFailure(nowNanos);
     }
     if (request instanceof RiderRequest.BookSeat booking) {
-      firstFailureTimes.putIfAbsent(hashBooking(booking), nowNanos);
-      if (firstFailureTimes.size() > MAX_FAILED_BOOKINGS) {
-        firstFailureTimes.removeFirstLong();
-      }
+      failures.recordBookingFailure(booking, nowNanos);
     }
-  }
-
-  private static int hashBooking(RiderRequest.BookSeat booking) {
-    return Objects.hash(booking.key(), booking.bookingId());
   }
 }

@@ -34,6 +34,7 @@ public record ChainSettings(
    * @param maxConcurrency the static pool of a node without controls, or {@code Integer.MAX_VALUE}
    * @param cpuQuota the cores of one node, as a process reads them from its control group, or 0
    *     without a quota. A {@code cpu_limit} fault does not show here
+   * @param eventLoopCount the loops of one node that serve requests; above 1 only for a gateway
    */
   public record Stage(
       double capacity,
@@ -41,10 +42,23 @@ public record ChainSettings(
       int maxConcurrency,
       long queueTimeoutNanos,
       CostModel costs,
-      double cpuQuota) {
+      double cpuQuota,
+      int eventLoopCount) {
     public Stage(
         double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) {
-      this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT, 0);
+      this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT, 0, 1);
+    }
+
+    /** Returns one event loop's equal share of the node's workers, pool and quota. */
+    public Stage getLoopShare() {
+      return new Stage(
+          capacity / eventLoopCount,
+          serviceTimeNanos,
+          Math.max(1, maxConcurrency / eventLoopCount),
+          queueTimeoutNanos,
+          costs,
+          cpuQuota / eventLoopCount,
+          1);
     }
   }
 

@@ -422,7 +422,8 @@ class WorkerStageTest {
             Integer.MAX_VALUE,
             queueTimeoutNanos,
             costs,
-            0);
+            0,
+            1);
     DeadlinePolicy deadlines =
         admission.equals(AdmissionPolicy.UNLIMITED)
             ? DeadlinePolicy.PER_ATTEMPT

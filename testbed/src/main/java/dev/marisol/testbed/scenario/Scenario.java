@@ -93,9 +93,16 @@ public record Scenario(
     }
   }
 
-  /** The gateway or booking tier. {@code capacity} is the tier's requests/s, or 0 for no limit. */
+  /**
+   * The gateway or booking tier. {@code capacity} is the tier's requests/s, or 0 for no limit.
+   * {@code eventLoopCount} is per process.
+   */
   public record CallingTier(
-      Calls calls, int maxConcurrency, Duration queueTimeout, double capacity) {}
+      Calls calls,
+      int maxConcurrency,
+      Duration queueTimeout,
+      double capacity,
+      int eventLoopCount) {}
 
   /**
    * {@code maxEntries} is per node. {@code capacity} is the tier's requests/s, or 0 for no limit.
@@ -294,6 +301,7 @@ public record Scenario(
         maxConcurrency,
         queueTimeout.toNanos(),
         isStore ? store.costs() : CostModel.DEFAULT,
-        cpuLimits.getOrDefault(tier, 0.0));
+        cpuLimits.getOrDefault(tier, 0.0),
+        tier == Tier.GATEWAY ? gateway.eventLoopCount() : 1);
   }
 }

@@ -28,6 +28,7 @@ final class ScenarioReader {
   private static final int MAX_KEYS = 20_000_000;
   private static final int MAX_SEATS = 8_192;
   private static final int MAX_RETRIES = 15;
+  private static final int MAX_EVENT_LOOPS = 64;
   private static final double MIN_CORES = 0.001;
   private static final double MAX_CORES = 1_000;
 
@@ -88,8 +89,8 @@ final class ScenarioReader {
             readCalls(rider),
             rider.get("cooperative").readBoolean(),
             protocol.readEnum(Scenario.Rider.Protocol.class)),
-        readCallingTier(root.get("gateway")),
-        readCallingTier(root.get("booking")),
+        readCallingTier(root.get("gateway"), readEventLoopCount()),
+        readCallingTier(root.get("booking"), /* eventLoopCount= */ 1),
         readCache(root.get("cache")),
         readStore(root.get("store")),
         readCpuLimits(),
@@ -199,12 +200,18 @@ final class ScenarioReader {
         BackoffReader.readBackoff(section.get("backoff")));
   }
 
-  private Scenario.CallingTier readCallingTier(Field section) {
+  private Scenario.CallingTier readCallingTier(Field section, int eventLoopCount) {
     return new Scenario.CallingTier(
         readCalls(section),
         readScaledCount(section.get("max_concurrency")),
         section.get("queue_timeout").readDuration(MIN_TIMEOUT),
-        readOptionalCapacity(section));
+        readOptionalCapacity(section),
+        eventLoopCount);
+  }
+
+  private int readEventLoopCount() {
+    Field count = root.get("gateway").get("event_loops");
+    return count.isAbsent() ? 1 : count.readInt(1, MAX_EVENT_LOOPS);
   }
 
   private Scenario.Cache readCache(Field section) {

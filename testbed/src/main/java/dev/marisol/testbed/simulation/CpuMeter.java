@@ -31,13 +31,17 @@ final class CpuMeter {
   private final double[] nanosByWork;
   private final boolean isOptimized;
   private long remainingCompilationNanos;
-  private double cores = 1;
+  private final int loopCount;
+  private double cores;
 
   /** The charges since the last {@link #takeBusyNanos}, each divided by {@link #cores}. */
   private double busyNanos;
 
   /** Makes each later process of {@code host} pay. */
-  CpuMeter(SimulatedNode host, int nodeIndex, TierCosts costs, SimulationHooks hooks) {
+  CpuMeter(
+      SimulatedNode host, int nodeIndex, int loopCount, TierCosts costs, SimulationHooks hooks) {
+    this.loopCount = loopCount;
+    cores = loopCount;
     this.host = host;
     this.nodeIndex = nodeIndex;
     this.hooks = hooks;
@@ -64,10 +68,10 @@ final class CpuMeter {
     host.chargeCpu(countWork(work, unitCount));
   }
 
-  /** Limits the current process. Its event loop has one core if {@code limit} is higher. */
+  /** Limits the current process. Each event loop has one core if {@code limit} is higher. */
   void setLimit(double limit) {
     host.setCpuLimit(limit);
-    cores = Math.min(1, limit);
+    cores = Math.min(loopCount, limit);
   }
 
   /** Makes all further work free. */

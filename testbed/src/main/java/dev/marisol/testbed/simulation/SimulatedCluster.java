@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
@@ -59,7 +60,7 @@ final class SimulatedCluster implements ClusterControl, ReplicaControl {
   private final List<CpuMeter> meters = new ArrayList<>();
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>();
-  private final Map<Integer, SimulatedAcceptQueue> acceptQueues = new HashMap<>();
+  private final Map<Integer, List<SimulatedAcceptQueue>> acceptQueues = new HashMap<>();
   private final double requestWeight;
   private ChainSettings settings;
   private CpuPeak cpuPeak = CpuPeak.NONE;
@@ -104,9 +105,14 @@ final class SimulatedCluster implements ClusterControl, ReplicaControl {
     return cpuPeak;
   }
 
-  SimulatedAcceptQueue getAcceptQueue(int gatewayIndex) {
+  /** Returns the queue of each event loop of a gateway. */
+  List<SimulatedAcceptQueue> listAcceptQueues(int gatewayIndex) {
     return acceptQueues.computeIfAbsent(
-        gatewayIndex, index -> new SimulatedAcceptQueue(requestWeight));
+        gatewayIndex,
+        index ->
+            Stream.generate(() -> new SimulatedAcceptQueue(requestWeight))
+                .limit(settings.gatewayStage().eventLoopCount())
+                .toList());
   }
 
   void startAllNodes() {
@@ -259,9 +265,9 @@ final class SimulatedCluster implements ClusterControl, ReplicaControl {
         new SimulatedProcess(
             settings,
             node,
-            hooks.decorateEnvironment(node, environment),
+            List.of(hooks.decorateEnvironment(node, environment)),
             learner.meter,
-            null,
+            List.of(),
             world.getLoop(),
             sample -> {
               if (learner.machine.equals(world.getNode(node))) {
@@ -285,28 +291,31 @@ final class SimulatedCluster implements ClusterControl, ReplicaControl {
   private CpuMeter createMeter(int node, SimulatedNode machine) {
     Tier tier = settings.topology().getTier(node);
     return new CpuMeter(
-        machine, node, TierCosts.create(scenario, tier, hooks.getCpuCosts()), hooks);
+        machine,
+        node,
+        settings.getStage(tier).eventLoopCount(),
+        TierCosts.create(scenario, tier, hooks.getCpuCosts()),
+        hooks);
   }
 
   private void startProcess(int node) {
     SimulatedNode host = world.getNode(node);
-    Environment environment =
-        settings.topology().getTier(node) == Tier.STORE
-            ? host.startWithReplication(listAdmittedGenerations(node))
-            : host.start();
-    SimulatedAcceptQueue acceptQueue = null;
-    if (settings.topology().getTier(node) == Tier.GATEWAY) {
-      acceptQueue = getAcceptQueue(settings.topology().getTierIndex(node));
-      acceptQueue.reset();
-    }
+    Tier tier = settings.topology().getTier(node);
+    List<Environment> environments =
+        tier == Tier.STORE
+            ? List.of(host.startWithReplication(listAdmittedGenerations(node)))
+            : host.startLoops(settings.getStage(tier).eventLoopCount());
+    List<SimulatedAcceptQueue> queues =
+        tier == Tier.GATEWAY ? listAcceptQueues(settings.topology().getTierIndex(node)) : List.of();
+    queues.forEach(SimulatedAcceptQueue::reset);
     processes.put(
         node,
         new SimulatedProcess(
             settings,
             node,
-            hooks.decorateEnvironment(node, environment),
+            environments.stream().map(loop -> hooks.decorateEnvironment(node, loop)).toList(),
             meters.get(node),
-            acceptQueue,
+            queues,
             world.getLoop(),
             recorder::recordSample));
   }

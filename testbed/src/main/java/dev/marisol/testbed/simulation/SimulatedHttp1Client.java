@@ -12,6 +12,10 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.simulated.CpuModel;
 import dev.marisol.testbed.simulation.SimulatedAcceptQueue.PendingConnection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,46 +34,76 @@ final class SimulatedHttp1Client implements Caller {
     }
   }
 
+  /**
+   * One event loop of the gateway. It has two clients, so that a request on an established
+   * connection passes new ones.
+   */
+  private record ServerLoop(
+      SimulatedAcceptQueue acceptQueue, Caller establishedConnections, Caller newConnections) {}
+
   private final EventLoop loop;
-  private final SimulatedAcceptQueue acceptQueue;
+  private final List<ServerLoop> serverLoops = new ArrayList<>();
 
-  /** Two clients of the gateway, so that a request on an established connection passes new ones. */
-  private final Caller establishedConnections;
+  /** The server loop of each idle connection. The most recently used one is first. */
+  private final Deque<ServerLoop> idleConnections = new ArrayDeque<>();
 
-  private final Caller newConnections;
-  private int idleConnectionCount;
+  private int nextLoopIndex;
 
+  /** Both lists have an element for each event loop of the gateway. */
   SimulatedHttp1Client(
-      Environment environment, int gatewayIndex, SimulatedAcceptQueue acceptQueue) {
-    this.loop = environment.loop();
-    this.acceptQueue = acceptQueue;
-    this.establishedConnections = new RpcClient(environment, gatewayIndex);
-    this.newConnections = new RpcClient(environment, gatewayIndex);
+      Environment environment, List<Integer> portIndexes, List<SimulatedAcceptQueue> acceptQueues) {
+    loop = environment.loop();
+    for (int index = 0; index < portIndexes.size(); index++) {
+      serverLoops.add(
+          new ServerLoop(
+              acceptQueues.get(index),
+              new RpcClient(environment, portIndexes.get(index)),
+              new RpcClient(environment, portIndexes.get(index))));
+    }
   }
 
   @Override
   public void call(
       Message message, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    Exchange exchange = new Exchange(handler);
-    if (idleConnectionCount > 0) {
-      idleConnectionCount--;
-      establishedConnections.call(new Request(message, null), context, timeoutNanos, exchange);
-    } else if (!acceptQueue.isOpen()) {
+    ServerLoop idle = idleConnections.poll();
+    if (idle != null) {
+      idle.establishedConnections()
+          .call(new Request(message, null), context, timeoutNanos, new Exchange(idle, handler));
+      return;
+    }
+    ServerLoop server = selectListeningLoop();
+    if (server == null) {
       loop.schedule(ROUND_TRIP_NANOS, () -> handler.onFailure(CallFailure.NOT_SENT));
-    } else if (acceptQueue.tryAdd(exchange)) {
-      newConnections.call(new Request(message, exchange), context, timeoutNanos, exchange);
+      return;
+    }
+    Exchange exchange = new Exchange(server, handler);
+    if (server.acceptQueue().tryAdd(exchange)) {
+      server.newConnections().call(new Request(message, exchange), context, timeoutNanos, exchange);
     } else {
       loop.schedule(timeoutNanos, () -> handler.onFailure(CallFailure.TIMEOUT));
     }
   }
 
+  /** The kernel spreads new connections over the loops that listen. Returns null if none does. */
+  private @Nullable ServerLoop selectListeningLoop() {
+    for (int count = 0; count < serverLoops.size(); count++) {
+      nextLoopIndex = (nextLoopIndex + 1) % serverLoops.size();
+      if (serverLoops.get(nextLoopIndex).acceptQueue().isOpen()) {
+        return serverLoops.get(nextLoopIndex);
+      }
+    }
+    return null;
+  }
+
   /** Passes the first outcome of one request to its handler. */
   private final class Exchange implements ReplyHandler, PendingConnection {
+    private final ServerLoop server;
     private final ReplyHandler handler;
     private final long startNanos = loop.nanoTime();
     private boolean hasEnded;
 
-    Exchange(ReplyHandler handler) {
+    Exchange(ServerLoop server, ReplyHandler handler) {
+      this.server = server;
       this.handler = handler;
     }
 
@@ -86,15 +120,15 @@ final class SimulatedHttp1Client implements Caller {
     @Override
     public void onReply(Message reply) {
       hasEnded = true;
-      idleConnectionCount++;
+      idleConnections.push(server);
       handler.onReply(reply);
     }
 
     @Override
     public void onFailure(CallFailure failure) {
       if (failure != CallFailure.TIMEOUT) {
-        idleConnectionCount = 0;
-        acceptQueue.tryRemove(this);
+        idleConnections.clear();
+        server.acceptQueue().tryRemove(this);
       }
       reportFailure(failure);
     }

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.simulation;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.node.http.RoundRobinCaller;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
@@ -16,6 +17,7 @@ import dev.marisol.testbed.load.LoadGenerator;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One load generator, on a simulated node of its own, that calls the gateways by RPC. */
 final class SimulatedLoad implements LoadControl {
@@ -42,17 +44,9 @@ final class SimulatedLoad implements LoadControl {
         hooks.decorateEnvironment(nodeIndex, world.getNode(nodeIndex).start());
     riderLoop = environment.loop();
     clockOffsetNanos = riderLoop.nanoTime() - world.nanoTime();
-    boolean isHttp1 = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
     List<Caller> gateways =
         topology.listSlots(Tier.GATEWAY).stream()
-            .<Caller>map(
-                gateway ->
-                    isHttp1
-                        ? new SimulatedHttp1Client(
-                            environment,
-                            gateway,
-                            cluster.getAcceptQueue(topology.getTierIndex(gateway)))
-                        : new RpcClient(environment, gateway))
+            .map(gateway -> createClient(environment, scenario, gateway))
             .toList();
     generator =
         new LoadGenerator(riderLoop, gateways, scenario, controls, KeyPartition.ALL_KEYS, history);
@@ -95,6 +89,21 @@ final class SimulatedLoad implements LoadControl {
   @Override
   public void readBack(Runnable onDone) {
     riderLoop.execute(() -> generator.readBack(bindToRunner(onDone)));
+  }
+
+  private Caller createClient(Environment environment, Scenario scenario, int gateway) {
+    List<Integer> portIndexes =
+        IntStream.range(0, scenario.gateway().eventLoopCount())
+            .mapToObj(loopIndex -> world.getPortIndex(gateway, loopIndex))
+            .toList();
+    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+      return new SimulatedHttp1Client(
+          environment,
+          portIndexes,
+          cluster.listAcceptQueues(scenario.topology().getTierIndex(gateway)));
+    }
+    return RoundRobinCaller.combineConnections(
+        portIndexes.stream().map(port -> new RpcClient(environment, port)).toList());
   }
 
   private Runnable bindToRunner(Runnable callback) {

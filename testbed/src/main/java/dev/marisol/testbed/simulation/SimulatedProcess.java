@@ -2,19 +2,20 @@ package dev.marisol.testbed.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.node.assembly.NodeAssembly;
+import dev.marisol.node.assembly.LoopGroup;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.ConnectionAdmission;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a node. Commands and samples cross between the runner's loop and the node's,
@@ -36,22 +37,24 @@ final class SimulatedProcess {
   private final long sampleIntervalNanos;
   private final Consumer<Sample> sampleSink;
   private final CpuMeter meter;
-  private final RunningNode node;
+  private final LoopGroup loops;
   private final Queue<Runnable> pendingConfirmations = new ArrayDeque<>();
   private boolean hasLagged;
 
+  /** {@code acceptQueues} has one element for each loop of a gateway, and is otherwise empty. */
   SimulatedProcess(
       ChainSettings settings,
       int nodeIndex,
-      Environment environment,
+      List<Environment> environments,
       CpuMeter meter,
-      @Nullable SimulatedAcceptQueue acceptQueue,
+      List<SimulatedAcceptQueue> acceptQueues,
       EventLoop runnerLoop,
       Consumer<Sample> sampleSink) {
     this.runnerLoop = runnerLoop;
     this.nodeIndex = nodeIndex;
     this.sampleSink = sampleSink;
     this.meter = meter;
+    Environment environment = environments.get(0);
     nodeLoop = environment.loop();
     Environment.Replication replication = environment.replication();
     commandExecutor =
@@ -62,20 +65,24 @@ final class SimulatedProcess {
     sampleIntervalNanos =
         environment.replication() == null ? SAMPLE_INTERVAL_NANOS : STORE_SAMPLE_INTERVAL_NANOS;
     Tier tier = settings.topology().getTier(nodeIndex);
-    node =
-        NodeAssembly.startNode(
+    loops =
+        new LoopGroup(
             settings,
             nodeIndex,
-            MeteredEnvironment.decorate(environment, tier, meter),
-            running ->
-                acceptQueue != null
-                    ? new SimulatedFrontEnd(
-                        running,
-                        meter,
-                        acceptQueue,
-                        new ConnectionAdmission(
-                            environment.loop(), running::getMaxAcceptWaitNanos, acceptQueue))
-                    : running);
+            environments.stream()
+                .map(loop -> MeteredEnvironment.decorate(loop, tier, meter))
+                .toList());
+    for (int index = 0; index < environments.size(); index++) {
+      RunningNode node = loops.startLoop(index);
+      RequestHandler frontEnd = node;
+      if (tier == Tier.GATEWAY) {
+        SimulatedAcceptQueue queue = acceptQueues.get(index);
+        EventLoop loop = environments.get(index).loop();
+        var admission = new ConnectionAdmission(loop, node::getMaxAcceptWaitNanos, queue);
+        frontEnd = new SimulatedFrontEnd(node, meter, queue, admission);
+      }
+      node.listen(index == 0 ? loops.addLoadReports(frontEnd) : frontEnd);
+    }
     nodeLoop.execute(this::reportSample);
   }
 
@@ -86,10 +93,7 @@ final class SimulatedProcess {
   void runCommand(Consumer<RunningNode> command, Runnable onConfirmed) {
     pendingConfirmations.add(onConfirmed);
     commandExecutor.execute(
-        () -> {
-          command.accept(node);
-          runnerLoop.execute(pendingConfirmations.remove());
-        });
+        () -> loops.runCommand(command, () -> runnerLoop.execute(pendingConfirmations.remove())));
   }
 
   /** Confirms the commands that the killed process will never run. */
@@ -104,9 +108,11 @@ final class SimulatedProcess {
       hasLagged = true;
       meter.beginCompilation(CpuMeter.Compilation.FIRST_OVERLOAD);
     }
-    Sample sample =
-        new Sample(nodeIndex, incarnation, runnerLoop.nanoTime(), node.getMetrics().takeSnapshot());
-    runnerLoop.execute(() -> sampleSink.accept(sample));
-    nodeLoop.schedule(sampleIntervalNanos, this::reportSample);
+    loops.takeSnapshot(
+        values -> {
+          Sample sample = new Sample(nodeIndex, incarnation, runnerLoop.nanoTime(), values);
+          runnerLoop.execute(() -> sampleSink.accept(sample));
+          nodeLoop.schedule(sampleIntervalNanos, this::reportSample);
+        });
   }
 }

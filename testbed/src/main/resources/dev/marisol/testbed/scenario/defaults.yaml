@@ -23,7 +23,8 @@ workload:
   day_skew: 1.0
 
 rider:   {timeout: 1s, retries: 3, backoff: 0ms, cooperative: true, protocol: h2c}
-gateway: {timeout: 500ms, retries: 3, backoff: 0ms, max_concurrency: 131072, queue_timeout: 10s, capacity: null, cpu: null}
+gateway: {timeout: 500ms, retries: 3, backoff: 0ms, max_concurrency: 131072, queue_timeout: 10s, capacity: null, cpu: null,
+          event_loops: null}
 booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_timeout: 10s, capacity: null, cpu: null}
 # The TTL is set to reproduce a 92% hit ratio with the default key space and rate.
 cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, placement: independent, queue_timeout: 10s, capacity: null, cpu: null}
