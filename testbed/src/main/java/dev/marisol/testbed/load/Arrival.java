@@ -3,7 +3,7 @@ package dev.marisol.testbed.load;
 /**
  * One original rider request.
  *
- * @param requestId its index in the arrival stream
+ * @param requestId unique among the arrivals of all generators, but not consecutive
  * @param timeNanos its scheduled time, from the start of the stream
  * @param gateway the index, within its tier, of the gateway that gets the first attempt
  * @param rider applies to a booking

@@ -1,42 +1,54 @@
 package dev.marisol.testbed.load;
 
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.testbed.scenario.DemandSampler;
-import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
-import dev.marisol.testbed.scenario.Scenario;
-import java.util.SplittableRandom;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Seeded Poisson arrivals. They depend on the scenario and the seed only, never on replies. The
- * rate is constant within each millisecond; an arrival falls where the integral of the rate has
- * grown by one exponential variate.
+ * The seeded Poisson arrivals of one event loop, in time order. They depend on the scenario and the
+ * seed only, never on replies or on how the keys are divided among generators.
+ *
+ * <p>Arrivals are drawn on the axis of the integral of the total rate, whose unit is one expected
+ * arrival. The axis is cut into blocks. For each block, each of the loop's {@link ArrivalSource}s
+ * draws the positions of its arrivals, and one sort merges them. A position becomes a time through
+ * the rate, which is constant within each slice of a millisecond. See journal/arrival-streams.md.
  */
 final class ArrivalStream {
   private static final long SLICE_NANOS = 1_000_000;
 
-  private final Scenario scenario;
-  private final KeyTables tables;
+  /** The expected arrivals of all generators in a block. Drawing a block delays the sender. */
+  private static final int BLOCK_SIZE = 4096;
+
+  /** The bits of an element of {@link #block} that hold an index into {@link #sources}. */
+  private static final int INDEX_BITS = 31;
+
+  private static final double POSITION_UNIT = BLOCK_SIZE * 0x1p-32;
+
+  private final ArrivalSources allSources;
   private final OfferedLoad load;
+  private final long seed;
 
-  private final SplittableRandom random;
+  /** The arrivals of the current block in ascending order, each a position and a source index. */
+  private final LongArrayList block = new LongArrayList();
+
+  private List<ArrivalSource> sources = List.of();
   private OfferedLoad.Level level;
-  private DemandSampler demands;
+  private int nextIndex;
+  private long firstBlockId;
+  private long blockIdCount;
   private long sliceStartNanos;
-  private double sliceOffsetNanos;
-  private double remainingIntegral;
-  private long nextRequestId;
 
-  ArrivalStream(Scenario scenario, KeyTables tables, OfferedLoad load, long seed) {
-    this.scenario = scenario;
-    this.tables = tables;
+  /** The position of the current slice's start in the block. Negative if the block began later. */
+  private double sliceStartPosition;
+
+  ArrivalStream(ArrivalSources allSources, OfferedLoad load, long seed) {
+    this.allSources = allSources;
     this.load = load;
-
-    random = new SplittableRandom(seed);
+    this.seed = seed;
     level = load.getLevel(SLICE_NANOS / 2);
-    demands = new DemandSampler(scenario, tables, level.mix());
-    remainingIntegral = drawExponential();
+    replaceSources();
   }
 
   /**
@@ -46,38 +58,60 @@ final class ArrivalStream {
   @Nullable Arrival findNext(long horizonNanos) {
     while (sliceStartNanos < horizonNanos) {
       double ratePerNano = level.rate() / 1e9;
-      double sliceIntegral = ratePerNano * (SLICE_NANOS - sliceOffsetNanos);
-      if (remainingIntegral < sliceIntegral) {
-        sliceOffsetNanos += remainingIntegral / ratePerNano;
-        remainingIntegral = drawExponential();
-        return drawArrival(sliceStartNanos + (long) sliceOffsetNanos);
+      double sliceEndPosition = sliceStartPosition + ratePerNano * SLICE_NANOS;
+      if (nextIndex < block.size()) {
+        long element = block.getLong(nextIndex);
+        double position = (double) (element >>> INDEX_BITS) * POSITION_UNIT;
+        if (position < sliceEndPosition) {
+          nextIndex++;
+          long offsetNanos = (long) ((position - sliceStartPosition) / ratePerNano);
+          return sources
+              .get((int) element & Integer.MAX_VALUE)
+              .drawArrival(allSources.getScenario(), firstBlockId, sliceStartNanos + offsetNanos);
+        }
       }
-      remainingIntegral -= sliceIntegral;
-      sliceStartNanos += SLICE_NANOS;
-      sliceOffsetNanos = 0;
-      OfferedLoad.Mix previousMix = level.mix();
-      level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
-      if (!level.mix().equals(previousMix)) {
-        demands = new DemandSampler(scenario, tables, level.mix());
+      if (sliceEndPosition >= BLOCK_SIZE) {
+        sliceStartPosition -= BLOCK_SIZE;
+        firstBlockId += blockIdCount;
+        drawBlock();
+      } else {
+        sliceStartPosition = sliceEndPosition;
+        advanceSlice();
       }
     }
     return null;
   }
 
-  // StrictMath, because generators on different hosts must compute the same stream.
-  private double drawExponential() {
-    return -StrictMath.log(1 - random.nextDouble());
+  private void advanceSlice() {
+    sliceStartNanos += SLICE_NANOS;
+    OfferedLoad.Mix previousMix = level.mix();
+    level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
+    if (!level.mix().equals(previousMix)) {
+      replaceSources();
+    }
   }
 
-  private Arrival drawArrival(long timeNanos) {
-    DemandSampler.Demand demand = demands.drawDemand(random);
-    int gateway = random.nextInt(scenario.topology().gateways());
-    boolean booking = random.nextDouble() < demand.bookingShare();
-    int rider = booking ? random.nextInt(scenario.workload().riders()) : 0;
-    int seat =
-        booking && random.nextBoolean()
-            ? random.nextInt(scenario.inventory().seats())
-            : BookSeat.ANY_SEAT;
-    return new Arrival(nextRequestId++, timeNanos, demand.key(), gateway, booking, rider, seat);
+  /** The rest of the current block is dropped, which is correct since arrivals are memoryless. */
+  private void replaceSources() {
+    ArrivalSources.Selection selection =
+        allSources.createSources(
+            level.mix(), BLOCK_SIZE, LoadSeeds.deriveSeed(seed, sliceStartNanos));
+    sources = selection.sources();
+    firstBlockId += blockIdCount;
+    blockIdCount = (long) selection.totalCount() * ArrivalSource.ID_COUNT;
+    sliceStartPosition = 0;
+    drawBlock();
+  }
+
+  private void drawBlock() {
+    block.clear();
+    for (int index = 0; index < sources.size(); index++) {
+      ArrivalSource source = sources.get(index);
+      for (int count = source.drawArrivalCount(); count > 0; count--) {
+        block.add(source.drawPosition() << INDEX_BITS | index);
+      }
+    }
+    Arrays.sort(block.elements(), 0, block.size());
+    nextIndex = 0;
   }
 }

@@ -150,6 +150,9 @@ public final class GeneratorMain {
             () -> {
               riders.publishCounts();
               if (pendingCount.decrementAndGet() == 0) {
+                if (command instanceof GeneratorCommand.ReadBack) {
+                  riders.generator.closeHistory(sumCounts().requestCount());
+                }
                 sendEvent(new GeneratorEvent.Confirmed());
               }
             };
@@ -168,11 +171,9 @@ public final class GeneratorMain {
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
-    } else if (riders == loops.get(0)) {
-      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
-      generator.readBack(sumCounts().requestCount(), confirm);
     } else {
-      confirm.run();
+      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
+      generator.readBookings(confirm);
     }
   }
 

@@ -1,16 +1,20 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.scenario.DemandSampler;
+import dev.marisol.services.settings.Inventory;
+import dev.marisol.testbed.scenario.Demand;
+import dev.marisol.testbed.scenario.KeyDistribution;
+import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.Set;
 
 /**
  * The keys that one generator sends. Every attempt on a key comes from one generator, so that the
@@ -20,8 +24,17 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** The share of a sole generator. */
   public static final KeyPartition ALL_KEYS = new KeyPartition(0, 1);
 
-  /** Leaves room for the retries of a collapse, which quadruple a generator's work. */
-  private static final double RATE_PER_GENERATOR = 25_000;
+  /**
+   * Leaves room for the retries of a collapse, which triple a generator's work, to about half a
+   * core. See journal/generator-request-path.md.
+   */
+  private static final double RATE_PER_GENERATOR = 50_000;
+
+  /**
+   * For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators, whose extra cost is small, and for
+   * a user's service, whose client takes more CPU.
+   */
+  private static final double LIGHT_RATE_PER_GENERATOR = 25_000;
 
   /**
    * For cooperative riders with all controls on, who rarely retry. Each generator polls each
@@ -29,7 +42,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    * host: on several, the generators do not compete for cores, and must carry the retries of a
    * failed host or shard.
    */
-  private static final double DENSE_RATE_PER_GENERATOR = 50_000;
+  private static final double DENSE_RATE_PER_GENERATOR = 100_000;
 
   /** During a fault each HTTP/1.1 attempt has its own connection, and so a file descriptor. */
   private static final double HTTP1_ATTEMPT_RATE_PER_GENERATOR = 16_000;
@@ -38,14 +51,18 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   private static final double HTTP1_ATTEMPT_RATE_PER_LOOP = 8000;
 
   /** After a switch, a second's worth of open attempts is refused, retried and answered at once. */
-  private static final double RESCUE_RATE_PER_GENERATOR = RATE_PER_GENERATOR / 2;
+  private static final double RESCUE_RATE_PER_GENERATOR = 12_500;
 
-  private static final int MIN_DENSE_GENERATOR_COUNT = 4;
+  private static final int MAX_LIGHT_GENERATOR_COUNT = 4;
 
   /** Ordinary skew gives a generator up to this much more than an even share. */
   private static final double TOLERATED_EXCESS = 0.3;
 
-  private static final int SAMPLE_COUNT = 20_000;
+  /**
+   * A group counts as at least this fraction of the mean group. Otherwise one generator would get
+   * all the groups that a high skew leaves idle, and so all of a surge on cold keys.
+   */
+  private static final double MIN_GROUP_WEIGHT = 0.25;
 
   public KeyPartition {
     if (generatorIndex < 0 || generatorIndex >= generatorCount) {
@@ -67,16 +84,19 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
           1,
           (int) Math.ceil(peakRate * countAttempts(scenario) / HTTP1_ATTEMPT_RATE_PER_GENERATOR));
     }
-    int count = Math.max(1, (int) Math.ceil(peakRate / RATE_PER_GENERATOR));
+    int lightCount = Math.max(1, (int) Math.ceil(peakRate / LIGHT_RATE_PER_GENERATOR));
     if (scenario.switchesControls(controls)) {
       double nominalRate = scenario.workload().rateProfile().getMaxRate();
-      return Math.max(count, (int) Math.ceil(nominalRate / RESCUE_RATE_PER_GENERATOR));
+      return Math.max(lightCount, (int) Math.ceil(nominalRate / RESCUE_RATE_PER_GENERATOR));
     }
-    if (hostCount > 1 || !controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
-      return count;
+    if (scenario.service() != null) {
+      return lightCount;
     }
-    int denseCount = (int) Math.ceil(peakRate / DENSE_RATE_PER_GENERATOR);
-    return Math.min(count, Math.max(denseCount, MIN_DENSE_GENERATOR_COUNT));
+    boolean isDense =
+        hostCount == 1 && controls.equals(ControlSet.ON) && scenario.rider().cooperative();
+    return Math.max(
+        Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT),
+        (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
   }
 
   /**
@@ -89,17 +109,15 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     }
     OfferedLoad load = OfferedLoad.fromScenario(scenario);
     KeyTables tables = new KeyTables(scenario);
+    Set<KeyGroup> groups = selectGroups(scenario.inventory(), tables);
     Map<OfferedLoad.Mix, Double> sharesByMix = new HashMap<>();
-    double peakRate =
-        load.listExtremeLevels().stream()
-            .mapToDouble(
-                level ->
-                    level.rate()
-                        * sharesByMix.computeIfAbsent(
-                            level.mix(),
-                            mix -> sampleShare(scenario, new DemandSampler(scenario, tables, mix))))
-            .max()
-            .orElseThrow();
+    double peakRate = 0;
+    for (OfferedLoad.Level level : load.listExtremeLevels()) {
+      double share =
+          sharesByMix.computeIfAbsent(
+              level.mix(), mix -> sumShares(Demand.listDemands(scenario, tables, mix), groups));
+      peakRate = Math.max(peakRate, level.rate() * share);
+    }
     double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
       ratePerLoop = Math.min(ratePerLoop, HTTP1_ATTEMPT_RATE_PER_LOOP / countAttempts(scenario));
@@ -112,16 +130,32 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     return 1 + Math.min(Math.max(scenario.rider().calls().retries(), 3), 7);
   }
 
-  private double sampleShare(Scenario scenario, DemandSampler demands) {
-    RandomGenerator random = new SplittableRandom(scenario.seed());
-    return IntStream.range(0, SAMPLE_COUNT)
-            .filter(index -> contains(demands.drawDemand(random).key()))
-            .count()
-        / (double) SAMPLE_COUNT;
+  /**
+   * Returns the key groups of this generator. In order of falling load under the workload's own
+   * skew, each group goes to the generator that has the least load so far.
+   */
+  Set<KeyGroup> selectGroups(Inventory inventory, KeyTables tables) {
+    KeyDistribution keys = tables.getWorkloadKeys(Set.of());
+    List<KeyGroup> groups = new ArrayList<>(KeyGroup.listGroups(inventory));
+    groups.sort(Comparator.<KeyGroup>comparingDouble(keys::getProbability).reversed());
+    double[] shares = new double[generatorCount];
+    Set<KeyGroup> selected = new LinkedHashSet<>();
+    for (KeyGroup group : groups) {
+      int owner = 0;
+      for (int index = 1; index < generatorCount; index++) {
+        owner = shares[index] < shares[owner] ? index : owner;
+      }
+      shares[owner] += Math.max(keys.getProbability(group), MIN_GROUP_WEIGHT / groups.size());
+      if (owner == generatorIndex) {
+        selected.add(group);
+      }
+    }
+    return selected;
   }
 
-  boolean contains(int key) {
-    return generatorCount == 1
-        || Math.floorMod(HashCommon.murmurHash3(key), generatorCount) == generatorIndex;
+  private static double sumShares(List<Demand> demands, Set<KeyGroup> groups) {
+    return demands.stream()
+        .flatMapToDouble(demand -> groups.stream().mapToDouble(demand::getShare))
+        .sum();
   }
 }

@@ -10,7 +10,6 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -36,7 +35,7 @@ public final class LoadGenerator {
 
   private final EventLoop loop;
   private final Scenario scenario;
-  private final KeyTables keyTables;
+  private final ArrivalSources sources;
   private final LoadPeriod.Context context;
   private final RiderHistoryWriter history;
   private int warmUpCount;
@@ -70,7 +69,7 @@ public final class LoadGenerator {
     this.loop = loop;
     this.scenario = scenario;
     this.history = history;
-    keyTables = new KeyTables(scenario);
+    sources = new ArrivalSources(scenario, partition, share);
     RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
     RiderRoutes routes = new RiderRoutes(scenario.topology());
     context =
@@ -96,8 +95,7 @@ public final class LoadGenerator {
     OfferedLoad load =
         OfferedLoad.fromConstantRate(rateFactor * scenario.workload().rateProfile().getMaxRate());
     ArrivalStream stream =
-        new ArrivalStream(
-            scenario, keyTables, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
+        new ArrivalStream(sources, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
     RequestFactory requests =
         new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-");
     long originNanos = loop.nanoTime();
@@ -116,10 +114,7 @@ public final class LoadGenerator {
   public void startMeasuring(long originNanos) {
     ArrivalStream stream =
         new ArrivalStream(
-            scenario,
-            keyTables,
-            OfferedLoad.fromScenario(scenario),
-            LoadSeeds.getArrivalSeed(scenario));
+            sources, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
     measuredPeriod =
         new LoadPeriod(
             context, stream, selectRequests(RequestFactory.MEASURED), history, originNanos);
@@ -134,19 +129,18 @@ public final class LoadGenerator {
 
   /** Reads every attempted booking back, closes the history, and runs {@code onFinished}. */
   public void readBack(Runnable onFinished) {
-    readBack(getCounts().requestCount(), onFinished);
-  }
-
-  /** {@code requestCount} is the sum over all loops that share the history. They must be idle. */
-  void readBack(long requestCount, Runnable onFinished) {
-    ReadBackPhase readBack = getMeasuredPeriod().getReadBack();
-    readBack.start();
-    runWhen(
-        readBack::isFinished,
+    readBookings(
         () -> {
-          closeHistory(requestCount);
+          closeHistory(getCounts().requestCount());
           onFinished.run();
         });
+  }
+
+  /** Reads back the bookings of this loop, and leaves the history open. */
+  void readBookings(Runnable onFinished) {
+    ReadBackPhase readBack = getMeasuredPeriod().getReadBack();
+    readBack.start();
+    runWhen(readBack::isFinished, onFinished);
   }
 
   /** Sends later attempts to the gateways of {@code membership}. */
@@ -180,7 +174,8 @@ public final class LoadGenerator {
     }
   }
 
-  private void closeHistory(long requestCount) {
+  /** {@code requestCount} is the sum over all loops that share the history. They must be idle. */
+  void closeHistory(long requestCount) {
     try (history) {
       history.writeEnd(requestCount);
     } catch (IOException e) {

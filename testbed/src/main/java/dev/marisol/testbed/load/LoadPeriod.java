@@ -22,11 +22,7 @@ final class LoadPeriod {
       RiderPolicy policy,
       boolean hasKeyAffinity,
       KeyPartition partition,
-      LoopShare share) {
-    boolean isOwnArrival(Arrival arrival) {
-      return partition.contains(arrival.key()) && share.contains(arrival);
-    }
-  }
+      LoopShare share) {}
 
   private final long originNanos;
   private final Function<Arrival, Message> requests;
@@ -47,9 +43,7 @@ final class LoadPeriod {
     this.requests = requests;
     riders = new RiderClient(context, history, originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
-    sender =
-        new OpenLoopSender(
-            context.loop(), stream, context::isOwnArrival, originNanos, this::sendRequest);
+    sender = new OpenLoopSender(context.loop(), stream, originNanos, this::sendRequest);
     poller =
         new CapacityPoller(
             context.loop(),

@@ -13,22 +13,23 @@ final class LoadSeeds {
   private LoadSeeds() {}
 
   static long getArrivalSeed(Scenario scenario) {
-    return deriveSeed(scenario, ARRIVALS);
+    return deriveSeed(scenario.seed(), ARRIVALS);
   }
 
   static long getWarmUpSeed(Scenario scenario, int stepIndex) {
-    return deriveSeed(scenario, WARM_UP + stepIndex);
+    return deriveSeed(scenario.seed(), WARM_UP + stepIndex);
   }
 
   static long getPreloadSeed(Scenario scenario) {
-    return deriveSeed(scenario, PRELOAD);
+    return deriveSeed(scenario.seed(), PRELOAD);
   }
 
   static long getJitterSeed(Scenario scenario) {
-    return deriveSeed(scenario, JITTER);
+    return deriveSeed(scenario.seed(), JITTER);
   }
 
-  private static long deriveSeed(Scenario scenario, long streamId) {
-    return HashCommon.murmurHash3(HashCommon.murmurHash3(scenario.seed()) + streamId);
+  /** Returns a seed that is independent of those of every other {@code streamId}. */
+  static long deriveSeed(long parentSeed, long streamId) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(parentSeed) + streamId);
   }
 }

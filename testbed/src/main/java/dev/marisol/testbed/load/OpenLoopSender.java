@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.EventLoop;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,6 @@ final class OpenLoopSender {
 
   private final EventLoop loop;
   private final ArrivalStream stream;
-  private final Predicate<Arrival> isOwn;
   private final long originNanos;
   private final Consumer<Arrival> consumer;
   private final Runnable sendTask = this::sendDueArrivals;
@@ -35,14 +33,9 @@ final class OpenLoopSender {
   private Runnable onEnded = () -> {};
 
   OpenLoopSender(
-      EventLoop loop,
-      ArrivalStream stream,
-      Predicate<Arrival> isOwn,
-      long originNanos,
-      Consumer<Arrival> consumer) {
+      EventLoop loop, ArrivalStream stream, long originNanos, Consumer<Arrival> consumer) {
     this.loop = loop;
     this.stream = stream;
-    this.isOwn = isOwn;
     this.originNanos = originNanos;
     this.consumer = consumer;
   }
@@ -62,7 +55,7 @@ final class OpenLoopSender {
   private void sendDueArrivals() {
     long elapsedNanos = loop.nanoTime() - originNanos;
     long horizonNanos = elapsedNanos + LOOKAHEAD_NANOS;
-    Arrival arrival = next != null ? next : findOwnArrival(horizonNanos);
+    Arrival arrival = next != null ? next : stream.findNext(horizonNanos);
     for (int batchSize = 0;
         batchSize < MAX_BATCH_SIZE
             && arrival != null
@@ -70,7 +63,7 @@ final class OpenLoopSender {
             && arrival.timeNanos() < endNanos;
         batchSize++) {
       consumer.accept(arrival);
-      arrival = findOwnArrival(horizonNanos);
+      arrival = stream.findNext(horizonNanos);
     }
     next = arrival;
     long dueNanos = arrival == null ? horizonNanos : arrival.timeNanos();
@@ -85,13 +78,5 @@ final class OpenLoopSender {
       long wakeNanos = originNanos + Math.min(dueNanos, endNanos);
       loop.schedule(Math.max(0, wakeNanos - loop.nanoTime()), sendTask);
     }
-  }
-
-  private @Nullable Arrival findOwnArrival(long horizonNanos) {
-    Arrival arrival;
-    do {
-      arrival = stream.findNext(horizonNanos);
-    } while (arrival != null && !isOwn.test(arrival));
-    return arrival;
   }
 }

@@ -14,6 +14,7 @@ import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,16 +24,26 @@ import java.util.List;
  * most booked keys. Each shard has its own pace, so a dead one does not hold up the others.
  */
 final class ReadBackPhase {
-  /** Open reads of all generators together. */
-  private static final int MAX_OPEN_READS = 512;
+  // The range of the open reads of all generators together.
+  private static final int MIN_OPEN_READS = 512;
+  private static final int MAX_OPEN_READS = 4096;
+
+  /** The time of a read outside the store's service time, which is mostly waiting for polls. */
+  private static final Duration TRANSIT_TIME = Duration.ofMillis(4);
 
   private static final int MIN_SHARD_WINDOW = 2;
-  private static final int MAX_SHARD_WINDOW = 64;
+
+  /** One generator has at most this fraction of all open reads on one shard. */
+  private static final int MIN_WINDOW_COUNT = 8;
+
   private static final int FINAL_READ_KEY_COUNT = 100;
 
   private final EventLoop loop;
   private final Scenario scenario;
+
+  /** Locked for each record, since the loops of a generator share it. */
   private final RiderHistoryWriter history;
+
   private final long originNanos;
   private final List<PacedReader> readersByShard = new ArrayList<>();
   private final Int2IntOpenHashMap bookingCountsByKey = new Int2IntOpenHashMap();
@@ -45,12 +56,21 @@ final class ReadBackPhase {
     List<Caller> gateways = context.routes().redirectClients(context.gateways());
     KeyPartition partition = context.partition();
     int shardCount = scenario.topology().storeShards();
-    int fairWindow = MAX_OPEN_READS / shardCount / partition.generatorCount();
-    int maxWindow = Math.min(Math.max(fairWindow, MIN_SHARD_WINDOW), MAX_SHARD_WINDOW);
+    int windowCount =
+        Math.max(
+            shardCount * partition.generatorCount() * context.share().loopCount(),
+            MIN_WINDOW_COUNT);
+    int maxWindow = Math.max(countOpenReads(scenario.store()) / windowCount, MIN_SHARD_WINDOW);
     for (int shard = 0; shard < shardCount; shard++) {
       int gateway = (shard + partition.generatorIndex()) % gateways.size();
       readersByShard.add(new PacedReader(loop, gateways, gateway, maxWindow));
     }
+  }
+
+  /** Returns the number of open reads that keeps {@code store} busy, by Little's law. */
+  private static int countOpenReads(Scenario.Store store) {
+    double readSeconds = store.serviceTime().plus(TRANSIT_TIME).toNanos() / 1e9;
+    return (int) Math.max(MIN_OPEN_READS, Math.min(store.capacity() * readSeconds, MAX_OPEN_READS));
   }
 
   /** Remembers {@code arrival} if it is a booking. */
@@ -97,12 +117,14 @@ final class ReadBackPhase {
       if (!(reply instanceof BookingResult result)) {
         return false;
       }
-      switch (result.status()) {
-        case EXISTING ->
-            history.writeReadBack(new ReadBack(requestId, result.seat(), result.rider()));
-        case NOT_FOUND -> history.writeReadBack(ReadBack.createAbsent(requestId));
-        default -> {
-          return false;
+      synchronized (history) {
+        switch (result.status()) {
+          case EXISTING ->
+              history.writeReadBack(new ReadBack(requestId, result.seat(), result.rider()));
+          case NOT_FOUND -> history.writeReadBack(ReadBack.createAbsent(requestId));
+          default -> {
+            return false;
+          }
         }
       }
       return true;
@@ -123,10 +145,14 @@ final class ReadBackPhase {
 
     @Override
     public boolean tryRecord(Message reply, int gateway, long sendNanos) {
-      long endNanos = loop.nanoTime();
-      if (!(reply instanceof Availability availability)) {
-        return false;
+      synchronized (history) {
+        return reply instanceof Availability availability
+            && tryRecord(availability, gateway, sendNanos, loop.nanoTime());
       }
+    }
+
+    private boolean tryRecord(
+        Availability availability, int gateway, long sendNanos, long endNanos) {
       Outcome outcome =
           ReplyClassifier.fromScenario(scenario)
               .classifyAvailability(availability, endNanos - sendNanos);

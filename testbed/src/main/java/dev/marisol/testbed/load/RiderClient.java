@@ -45,6 +45,12 @@ final class RiderClient {
   private final long jitterSeed;
   private final long earlyEndNanos;
   private final boolean hasKeyAffinity;
+
+  // Nearly all hedges and retries have one of these two delays. Any other takes a timer of the
+  // loop.
+  private final FixedDelayQueue hedges;
+  private final FixedDelayQueue retries;
+
   private boolean retrying = true;
   private int openRequestCount;
   private int openAttemptCount;
@@ -66,6 +72,8 @@ final class RiderClient {
     recorder = new AttemptRecorder(history, scenario.service());
     this.originNanos = originNanos;
     earlyEndNanos = scenario.getFirstFaultTime().minusSeconds(1).toNanos();
+    hedges = new FixedDelayQueue(loop, policy.getHedgeDelayNanos());
+    retries = new FixedDelayQueue(loop, policy.backoff().initialNanos());
     jitterSeed = LoadSeeds.getJitterSeed(scenario);
     classifier = ReplyClassifier.fromScenario(scenario);
   }
@@ -92,13 +100,13 @@ final class RiderClient {
   }
 
   /** All that one rider knows. At most one further attempt is scheduled at a time. */
-  private final class OpenRequest implements Runnable {
+  private final class OpenRequest extends FixedDelayQueue.Task {
     private final Arrival arrival;
     private final Message message;
     private int nextGateway;
     private int attemptCount;
     private int openCount;
-    private @Nullable Timer nextAttempt;
+    private @Nullable Timer timer;
 
     /** An attempt that has ended, whose object the next one reuses. */
     private @Nullable OpenAttempt endedAttempt;
@@ -115,7 +123,7 @@ final class RiderClient {
 
     @Override
     public void run() {
-      nextAttempt = null;
+      timer = null;
       if (retrying) {
         sendAttempt();
       }
@@ -133,14 +141,23 @@ final class RiderClient {
       openCount++;
       openAttemptCount++;
       attempt.start(policy.cooperative() && isRetry, nowNanos);
-      scheduleAttempt(policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(nowNanos)));
+      scheduleAttempt(
+          policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(nowNanos)), nowNanos);
     }
 
-    private void scheduleAttempt(long delayNanos) {
-      if (nextAttempt != null) {
-        nextAttempt.cancel();
+    private void scheduleAttempt(long delayNanos, long nowNanos) {
+      dequeue();
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
       }
-      nextAttempt = delayNanos == RiderPolicy.NEVER ? null : loop.schedule(delayNanos, this);
+      if (delayNanos == hedges.getDelayNanos()) {
+        hedges.add(this, nowNanos);
+      } else if (delayNanos == retries.getDelayNanos()) {
+        retries.add(this, nowNanos);
+      } else if (delayNanos != RiderPolicy.NEVER) {
+        timer = loop.schedule(delayNanos, this);
+      }
     }
 
     private void scheduleRetry(Outcome outcome, long nowNanos) {
@@ -148,7 +165,8 @@ final class RiderClient {
           new SplittableRandom(
               HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount);
       scheduleAttempt(
-          policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random));
+          policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random),
+          nowNanos);
     }
 
     private long getRemainingNanos(long nowNanos) {
@@ -239,14 +257,14 @@ final class RiderClient {
         openAttemptCount--;
         answered |= outcome.isAnswer();
         if (answered) {
-          scheduleAttempt(RiderPolicy.NEVER);
+          scheduleAttempt(RiderPolicy.NEVER, endNanos);
         } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
           scheduleRetry(Outcome.UNAVAILABLE, endNanos);
         } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);
         }
-        boolean last = openCount == 0 && nextAttempt == null;
+        boolean last = openCount == 0 && timer == null && !isQueued();
         Attempt ended =
             new Attempt(
                 arrival.requestId(),

@@ -42,10 +42,15 @@ record RiderPolicy(
         cooperative && controls.hasRiderFailover());
   }
 
+  /** Returns the time from sending an attempt to its hedge, if it has one. */
+  long getHedgeDelayNanos() {
+    return (long) (HEDGE_SHARE * timeoutNanos);
+  }
+
   /** Returns the time from sending attempt number {@code attemptCount} to its hedge. */
   long getHedgeDelayNanos(int attemptCount, long remainingNanos) {
     return failover && attemptCount <= retries
-        ? limitDelay((long) (HEDGE_SHARE * timeoutNanos), remainingNanos)
+        ? limitDelay(getHedgeDelayNanos(), remainingNanos)
         : NEVER;
   }
 

@@ -7,43 +7,83 @@ import java.util.random.RandomGenerator;
 /** Key popularity: independent Zipf distributions over trains and days. Immutable. */
 public final class KeyDistribution {
   private final Inventory inventory;
-  private final Zipf trains;
+  private final RankDistribution trains;
   private final double daySkew;
-  private final Zipf days;
+  private final RankDistribution days;
 
   /** Creates a distribution in which the keys of {@code excludedDays} have the probability 0. */
   public KeyDistribution(
       Inventory inventory, double trainSkew, double daySkew, Set<Integer> excludedDays) {
-    this(inventory, new Zipf(inventory.trains(), trainSkew, Set.of()), daySkew, excludedDays);
+    this(
+        inventory,
+        new Zipf(inventory.trains(), trainSkew, Set.of()),
+        daySkew,
+        new Zipf(inventory.days(), daySkew, excludedDays));
   }
 
   private KeyDistribution(
-      Inventory inventory, Zipf trains, double daySkew, Set<Integer> excludedDays) {
+      Inventory inventory, RankDistribution trains, double daySkew, RankDistribution days) {
     this.inventory = inventory;
     this.trains = trains;
     this.daySkew = daySkew;
-    days = new Zipf(inventory.days(), daySkew, excludedDays);
+    this.days = days;
   }
 
   /** Returns this distribution with other excluded days. It shares the table of the trains. */
   public KeyDistribution withExcludedDays(Set<Integer> excludedDays) {
-    return new KeyDistribution(inventory, trains, daySkew, excludedDays);
+    return new KeyDistribution(
+        inventory, trains, daySkew, new Zipf(inventory.days(), daySkew, excludedDays));
   }
 
-  /** Returns a random key, consuming exactly two doubles of {@code random}. */
-  public int sampleKey(RandomGenerator random) {
-    int train = trains.findRank(random.nextDouble());
-    return inventory.getKey(train, days.findRank(random.nextDouble()));
+  KeyDistribution withFixedTrain(int train) {
+    return new KeyDistribution(inventory, new FixedRank(train), daySkew, days);
+  }
+
+  KeyDistribution withFixedDay(int day) {
+    return new KeyDistribution(inventory, trains, daySkew, new FixedRank(day));
+  }
+
+  /** Returns a random key of {@code group}, whose probability must not be 0. */
+  public int sampleKey(KeyGroup group, RandomGenerator random) {
+    int train = trains.sampleRank(group.trains(), random);
+    return inventory.getKey(train, days.sampleRank(group.days(), random));
   }
 
   /** Returns the share of requests that are for {@code key}. */
   public double getProbability(int key) {
-    return trains.getProbability(inventory.getTrain(key))
-        * days.getProbability(inventory.getDay(key));
+    int train = inventory.getTrain(key);
+    int day = inventory.getDay(key);
+    return trains.getProbability(train, train + 1) * days.getProbability(day, day + 1);
+  }
+
+  /** Returns the share of requests that are for the keys of {@code group}. */
+  public double getProbability(KeyGroup group) {
+    return trains.getProbability(group.trains().start(), group.trains().end())
+        * days.getProbability(group.days().start(), group.days().end());
+  }
+
+  /** A distribution over the trains or over the days. */
+  private interface RankDistribution {
+    double getProbability(int startRank, int endRank);
+
+    /** Samples on the condition that the rank is in {@code range}. */
+    int sampleRank(KeyGroup.Range range, RandomGenerator random);
+  }
+
+  private record FixedRank(int rank) implements RankDistribution {
+    @Override
+    public double getProbability(int startRank, int endRank) {
+      return rank >= startRank && rank < endRank ? 1 : 0;
+    }
+
+    @Override
+    public int sampleRank(KeyGroup.Range range, RandomGenerator random) {
+      return rank;
+    }
   }
 
   /** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */
-  private static final class Zipf {
+  private static final class Zipf implements RankDistribution {
     /** Element {@code rank} is the probability of all lower ranks; the last element is 1. */
     private final double[] cumulative;
 
@@ -67,12 +107,17 @@ public final class KeyDistribution {
       }
     }
 
-    int findRank(double quantile) {
-      return scanFrom(guide[(int) (quantile * guide.length)], quantile);
+    @Override
+    public double getProbability(int startRank, int endRank) {
+      return cumulative[endRank] - cumulative[startRank];
     }
 
-    double getProbability(int rank) {
-      return cumulative[rank + 1] - cumulative[rank];
+    @Override
+    public int sampleRank(KeyGroup.Range range, RandomGenerator random) {
+      double min = cumulative[range.start()];
+      double max = cumulative[range.end()];
+      double quantile = Math.min(min + random.nextDouble() * (max - min), Math.nextDown(max));
+      return scanFrom(Math.max(range.start(), guide[(int) (quantile * guide.length)]), quantile);
     }
 
     private int scanFrom(int firstRank, double quantile) {

@@ -23,7 +23,8 @@ public final class KeyTables {
     }
   }
 
-  KeyDistribution getWorkloadKeys(Set<Integer> excludedDays) {
+  /** Returns the distribution of the workload, without the keys of {@code excludedDays}. */
+  public KeyDistribution getWorkloadKeys(Set<Integer> excludedDays) {
     return workloadKeys.withExcludedDays(excludedDays);
   }
 

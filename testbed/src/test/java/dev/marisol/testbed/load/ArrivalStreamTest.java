@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sun.management.ThreadMXBean;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,12 +31,17 @@ class ArrivalStreamTest {
   }
 
   private static List<Arrival> listArrivals(Scenario scenario, long endNanos, long stepNanos) {
+    return listArrivals(
+        new ArrivalSources(scenario, KeyPartition.ALL_KEYS, LoopShare.ALL_REQUESTS),
+        endNanos,
+        stepNanos);
+  }
+
+  private static List<Arrival> listArrivals(ArrivalSources sources, long endNanos, long stepNanos) {
+    Scenario scenario = sources.getScenario();
     ArrivalStream stream =
         new ArrivalStream(
-            scenario,
-            new KeyTables(scenario),
-            OfferedLoad.fromScenario(scenario),
-            LoadSeeds.getArrivalSeed(scenario));
+            sources, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
     List<Arrival> arrivals = new ArrayList<>();
     for (long horizonNanos = stepNanos; horizonNanos <= endNanos; horizonNanos += stepNanos) {
       for (Arrival next; (next = stream.findNext(horizonNanos)) != null; ) {
@@ -71,11 +79,100 @@ class ArrivalStreamTest {
   }
 
   @Test
+  void keysFollowTheirDistribution() {
+    Scenario scenario =
+        parseScenario("{inventory: {trains: 200, days: 70}, workload: {rate: 500000}}");
+    KeyDistribution keys = scenario.createKeyDistribution();
+    int[] counts = new int[scenario.inventory().countKeys()];
+    listArrivals(scenario, SECOND, SECOND).forEach(arrival -> counts[arrival.key()]++);
+    double chiSquared = 0;
+    for (int key = 0; key < counts.length; key++) {
+      double expectedCount = 5e5 * keys.getProbability(key);
+      chiSquared += Math.pow(counts[key] - expectedCount, 2) / expectedCount;
+    }
+    // The mean is the number of keys, and the standard deviation is 1.3% of it.
+    assertThat(chiSquared).isCloseTo(counts.length, withinPercentage(5));
+  }
+
+  @Test
   void dependsOnTheSeedAndNotOnWhenItIsRead() {
     Scenario scenario = parseScenario("workload: {rate: 2000}");
     assertThat(listArrivals(scenario, SECOND, SECOND / 1000))
         .isEqualTo(listArrivals(scenario, SECOND, SECOND))
         .isNotEqualTo(listArrivals("{seed: 2, workload: {rate: 2000}}", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1, 1400, 120, 0.8",
+    "7, 3, 1400, 120, 0.8",
+    "33, 1, 1400, 120, 3",
+    "5, 2, 100000, 2, 0",
+    "9, 4, 2, 2, 1"
+  })
+  void generatorsAndLoopsDivideTheSameArrivals(
+      int generatorCount, int loopCount, int trainCount, int dayCount, double skew) {
+    String yaml =
+        """
+        inventory: {trains: %d, days: %d}
+        workload: {rate_profile: [{at: 0s, rate: 500}, {at: 2s, rate: 9000}], train_skew: %s}
+        faults:
+          - {at: 1s, type: surge, duration: 1s, factor: 3, train: 1, share: 0.45}
+          - {at: 1500ms, type: release, day: 1, factor: 2, share: 0.6, duration: 1s}
+          - {at: 2s, type: surge, factor: 1.5, skew: 0, duration: 500ms}
+        """;
+    Scenario scenario = parseScenario(yaml.formatted(trainCount, dayCount, skew));
+    List<Arrival> expected = listArrivals(scenario, 3 * SECOND, SECOND);
+    List<Arrival> actual = new ArrayList<>();
+    Map<Integer, Integer> generatorsByKey = new HashMap<>();
+    for (int generator = 0; generator < generatorCount; generator++) {
+      for (int loop = 0; loop < loopCount; loop++) {
+        var sources =
+            new ArrivalSources(
+                scenario,
+                new KeyPartition(generator, generatorCount),
+                new LoopShare(loop, loopCount));
+        List<Arrival> arrivals = listArrivals(sources, 3 * SECOND, SECOND);
+        assertThat(arrivals).isSortedAccordingTo(Comparator.comparingLong(Arrival::timeNanos));
+        for (Arrival arrival : arrivals) {
+          generatorsByKey.putIfAbsent(arrival.key(), generator);
+          assertThat(generatorsByKey.get(arrival.key())).isEqualTo(generator);
+        }
+        actual.addAll(arrivals);
+      }
+    }
+    actual.sort(Comparator.comparingLong(Arrival::requestId));
+    expected.sort(Comparator.comparingLong(Arrival::requestId));
+    assertThat(actual).hasSizeGreaterThan(30_000).isEqualTo(expected);
+    assertThat(actual.stream().mapToLong(Arrival::requestId).distinct().count())
+        .isEqualTo(actual.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1400, 120, 0.8", "1400, 120, 0", "500000, 1, 0.8"})
+  void givesThirtyTwoGeneratorsEvenShares(int trainCount, int dayCount, double skew) {
+    String yaml = "{inventory: {trains: %d, days: %d}, workload: {rate: 320000, train_skew: %s}}";
+    Scenario scenario = parseScenario(yaml.formatted(trainCount, dayCount, skew));
+    for (int index = 0; index < 32; index++) {
+      var sources =
+          new ArrivalSources(scenario, new KeyPartition(index, 32), LoopShare.ALL_REQUESTS);
+      assertThat(listArrivals(sources, SECOND, SECOND).size()).isBetween(9000, 11_000);
+    }
+  }
+
+  @Test
+  void dividesTheRequestsForOneKeyEvenlyAmongLoops() {
+    Scenario scenario = parseScenario("{inventory: {trains: 1, days: 1}, workload: {rate: 40000}}");
+    for (int index = 0; index < 4; index++) {
+      var sources = new ArrivalSources(scenario, KeyPartition.ALL_KEYS, new LoopShare(index, 4));
+      assertThat(listArrivals(sources, SECOND, SECOND).size()).isBetween(9500, 10_500);
+    }
+  }
+
+  @Test
+  void arrivalsBeforeASurgeDoNotDependOnIt() {
+    String surge = "faults: [{at: 1s, type: surge, duration: 1s, factor: 9, train: 1, share: 0.5}]";
+    assertThat(listArrivals(surge, 1)).isEqualTo(listArrivals("faults: []", 1));
   }
 
   @Test
@@ -148,12 +245,11 @@ class ArrivalStreamTest {
         parseScenario(
             "{inventory: {trains: 500000, days: 1}, workload: {rate: 50},"
                 + " faults: [{at: 1s, type: surge, factor: 2, skew: 1.5, duration: 1s}]}");
-    KeyTables tables = new KeyTables(scenario);
+    var sources = new ArrivalSources(scenario, KeyPartition.ALL_KEYS, LoopShare.ALL_REQUESTS);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    ArrivalStream stream =
-        new ArrivalStream(scenario, tables, OfferedLoad.fromScenario(scenario), 1);
+    ArrivalStream stream = new ArrivalStream(sources, OfferedLoad.fromScenario(scenario), 1);
     long arrivalCount =
         Stream.generate(() -> stream.findNext(3 * SECOND)).takeWhile(Objects::nonNull).count();
 

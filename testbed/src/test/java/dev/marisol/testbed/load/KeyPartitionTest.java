@@ -3,8 +3,11 @@ package dev.marisol.testbed.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.KeyGroup;
+import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,12 +16,13 @@ class KeyPartitionTest {
   @CsvSource({
     "100, on, true, 1, 1",
     "45000, on, true, 1, 2",
+    "45000, off, true, 1, 2",
     "135000, on, true, 1, 4",
-    "450000, on, true, 1, 9",
-    "450000, on, true, 17, 18",
-    "450000, on, false, 1, 18",
-    "450000, netflix, true, 1, 18",
-    "450000, off, true, 1, 18"
+    "450000, on, true, 1, 5",
+    "450000, on, true, 17, 9",
+    "450000, on, false, 1, 9",
+    "450000, netflix, true, 1, 9",
+    "450000, off, true, 1, 9"
   })
   void startsMoreGeneratorsWhereRidersMayResendEverything(
       int rate, String controls, boolean cooperative, int hostCount, int expectedCount) {
@@ -29,17 +33,18 @@ class KeyPartitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 1", "', train: 3, share: 0.5', 4"})
+  @CsvSource({"'', 1", "', train: 3, share: 0.5', 3"})
   void addsLoopsOnlyToTheGeneratorOfAHotKey(String hotTrain, int expectedCount) {
     String yaml =
         "{workload: {rate: 12000}, faults: [{at: 5s, type: surge, duration: 5s, factor: 14%s}]}";
     Scenario scenario = ScenarioDocument.parse(yaml.formatted(hotTrain), "test").resolve();
-    int hotKey = scenario.inventory().getKey(3, 0);
+    KeyGroup hotGroup = new KeyGroup(new KeyGroup.Range(3, 4), new KeyGroup.Range(0, 1));
     int generatorCount = KeyPartition.countGenerators(scenario, ControlSet.OFF);
     for (int index = 0; index < generatorCount; index++) {
       KeyPartition partition = new KeyPartition(index, generatorCount);
+      Set<KeyGroup> groups = partition.selectGroups(scenario.inventory(), new KeyTables(scenario));
       assertThat(partition.countLoops(scenario, ControlSet.OFF))
-          .isEqualTo(partition.contains(hotKey) ? expectedCount : 1);
+          .isEqualTo(groups.contains(hotGroup) ? expectedCount : 1);
     }
   }
 }

@@ -182,14 +182,14 @@ class LoadGeneratorTest {
         .allMatch(attempts -> attempts.size() == attemptCount);
   }
 
-  /** Removing two thirds of the riders must not change what the others send, or when. */
+  /** Removing any two thirds of the riders must not change what the others send, or when. */
   @ParameterizedTest
   @CsvSource({"on, 1", "on, 2", "on, 3", "on-without-failover, 4", "off, 5"})
   void ridersShareNoState(String controls, int seed) throws IOException {
     String yaml = BOOKINGS + "\nrider: {timeout: 2s, backoff: {initial: 10ms}}\nseed: " + seed;
     List<List<Call>> callsByRun = new ArrayList<>();
-    KeyPartition third = new KeyPartition(0, 3);
-    for (KeyPartition partition : List.of(KeyPartition.ALL_KEYS, third)) {
+    for (int index = -1; index < 3; index++) {
+      KeyPartition partition = index < 0 ? KeyPartition.ALL_KEYS : new KeyPartition(index, 3);
       Fixture fixture = new Fixture(yaml, controls, partition);
       List<BiConsumer<Call, ReplyHandler>> scripts = new ArrayList<>(List.of(replyWith(SOLD_OUT)));
       Stream.of(Refusal.values()).map(ScriptedGateways::replyWith).forEach(scripts::add);
@@ -206,12 +206,11 @@ class LoadGeneratorTest {
                   .get(new SplittableRandom(call.timeNanos()).nextInt(scripts.size()))
                   .accept(call, handler);
       fixture.measureOneSecond();
-      callsByRun.add(
-          fixture.gateways.calls.stream()
-              .filter(call -> third.contains(call.request().key()))
-              .toList());
+      callsByRun.add(fixture.gateways.calls);
     }
-    assertThat(callsByRun.get(1)).hasSizeGreaterThan(500).isEqualTo(callsByRun.get(0));
+    assertThat(callsByRun.subList(1, 4).stream().flatMap(List::stream))
+        .hasSizeGreaterThan(500)
+        .containsExactlyInAnyOrderElementsOf(callsByRun.get(0));
   }
 
   @ParameterizedTest
@@ -329,6 +328,28 @@ class LoadGeneratorTest {
         .hasSizeBetween(1800, 2200)
         .allMatch(call -> call.request().key() / keyCount == 1);
     assertThat(fixture.generator.getCounts()).isEqualTo(LoadCounts.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 64", "100000, 112", "1000000, 512"})
+  void readBackKeepsMoreReadsOpenOnALargerStore(int capacity, int expectedOpenCount)
+      throws IOException {
+    String yaml =
+        "{workload: {rate: 3000, booking_share: 1}, topology: {store_shards: 1},"
+            + " store: {capacity: %d}}";
+    Fixture fixture = new Fixture(yaml.formatted(capacity), "on");
+    fixture.gateways.script = replyWith(SOLD_OUT);
+    fixture.measureOneSecond();
+    fixture.gateways.script =
+        (call, handler) ->
+            handler.onReply(
+                call.request() instanceof RiderRequest.ReadBooking
+                    ? BookingResult.withoutBooking(BookingResult.Status.NOT_FOUND)
+                    : new Availability(SeatMap.createEmpty(600), 0));
+
+    fixture.runStep(fixture.generator::readBack);
+
+    assertThat(fixture.gateways.maxOpenCount).isEqualTo(expectedOpenCount);
   }
 
   @Test

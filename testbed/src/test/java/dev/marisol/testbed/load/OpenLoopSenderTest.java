@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -86,8 +85,9 @@ class OpenLoopSenderTest {
         new OpenLoopSender(
             loop,
             new ArrivalStream(
-                scenario, new KeyTables(scenario), OfferedLoad.fromScenario(scenario), 1),
-            arrival -> true,
+                new ArrivalSources(scenario, KeyPartition.ALL_KEYS, LoopShare.ALL_REQUESTS),
+                OfferedLoad.fromScenario(scenario),
+                1),
             originNanos,
             arrival -> lagsNanos.add(world.nanoTime() - originNanos - arrival.timeNanos()));
     AtomicBoolean hasEnded = new AtomicBoolean();

@@ -118,9 +118,10 @@ class ScenarioPropertiesTest {
                     .formatted(trains, skew))
             .createKeyDistribution();
     SplittableRandom random = new SplittableRandom(1);
+    KeyGroup allKeys = new KeyGroup(new KeyGroup.Range(0, trains), new KeyGroup.Range(0, 2));
     int[] counts = new int[2 * trains];
     for (int sample = 0; sample < sampleCount; sample++) {
-      counts[keys.sampleKey(random)]++;
+      counts[keys.sampleKey(allKeys, random)]++;
     }
 
     for (int key = 0; key < counts.length; key++) {
