@@ -22,28 +22,21 @@ public final class JvmCommand {
   /** Past this size of the booking pool, only timeouts bound the work that a collapse holds. */
   public static final int MAX_BOUNDING_POOL_SIZE = 65_536;
 
-  private static final String CLASS_PATH =
+  static final List<Path> CLASS_PATH =
       Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-          .map(entry -> Path.of(entry).toAbsolutePath().toString())
-          .collect(Collectors.joining(File.pathSeparator));
+          .map(entry -> Path.of(entry).toAbsolutePath())
+          .toList();
 
   /** Initialized on first use, so that one archive serves every run of this JVM. */
   private static final class Archive {
-    static final CompletableFuture<List<String>> OPTIONS =
-        ClassArchive.buildArchive(
-            option -> {
-              List<String> options = new ArrayList<>(JvmProfile.COMPACT.listOptions());
-              options.add(option);
-              return buildCommand(options, ArchiveTrainingMain.class);
-            },
-            CLASS_PATH);
+    static final CompletableFuture<List<String>> OPTIONS = ClassArchive.prepareOptions();
   }
 
   private JvmCommand() {}
 
   /**
-   * Returns the command that starts a node on a host that runs {@code localNodeCount} of them. The
-   * first call starts building the class archive. Only compact nodes wait for it, for some seconds;
+   * Returns the command that starts a node on a host that runs {@code localNodeCount} of them. If
+   * no class archive is saved, the first call starts building one. Only compact nodes wait for it, for some seconds;
    * others use it once it exists, which shortens their restarts.
    *
    * @param requestRate the nominal requests per second of the whole chain
@@ -99,6 +92,13 @@ public final class JvmCommand {
     return buildCommand(options, mainClass);
   }
 
+  /** Returns the command of the class archive's training run, which {@code option} records. */
+  static List<String> buildTrainingCommand(String option) {
+    List<String> options = new ArrayList<>(JvmProfile.COMPACT.listOptions());
+    options.add(option);
+    return buildCommand(options, ArchiveTrainingMain.class);
+  }
+
   /** A limit near what a retry storm keeps alive would make ZGC collect without a break. */
   private static long getSoftMaxHeapMebibytes(double requestRate) {
     return Math.max(640, Math.min(3072, Math.round(requestRate / 30)));
@@ -143,7 +143,9 @@ public final class JvmCommand {
       command.add("--sun-misc-unsafe-memory-access=allow");
     }
     command.addAll(options);
-    command.addAll(List.of("-cp", CLASS_PATH, mainClass.getName()));
+    String classPath =
+        CLASS_PATH.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    command.addAll(List.of("-cp", classPath, mainClass.getName()));
     return command;
   }
 }

@@ -13,12 +13,17 @@ final class WarmUpPlan {
   /** Makes the store fast enough for an empty cache. */
   private static final double FAST = 0.02;
 
-  private static final Duration STEP_DURATION = Duration.ofSeconds(1);
+  private static final Duration STEP_DURATION = Duration.ofMillis(500);
   private static final Duration OVERLOAD_DURATION = Duration.ofMillis(300);
-  private static final Duration FULL_RATE_DURATION = Duration.ofSeconds(4);
+  private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(1);
   private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
+
+  // Only a chain that needs optimized code to keep its rate waits several seconds for that code.
+  private static final double RATE_PER_FULL_RATE_SECOND = 40_000;
+  private static final double MIN_FULL_RATE_SECONDS = 1;
+  private static final double MAX_FULL_RATE_SECONDS = 4;
 
   /** A step that takes less than this share of the previous step's CPU was still compiling. */
   private static final double MIN_SETTLED_RATIO = 0.93;
@@ -36,7 +41,13 @@ final class WarmUpPlan {
     previousCpuNanos = cpuNanos.getAsLong();
   }
 
-  List<WarmUpStep> listSteps() {
+  /** Returns the steps for a chain whose highest rate is {@code requestRate} requests/s. */
+  List<WarmUpStep> listSteps(double requestRate) {
+    double fullRateSeconds =
+        Math.max(
+            MIN_FULL_RATE_SECONDS,
+            Math.min(requestRate / RATE_PER_FULL_RATE_SECOND, MAX_FULL_RATE_SECONDS));
+    Duration fullRateDuration = Duration.ofMillis(Math.round(1000 * fullRateSeconds));
     return List.of(
         createStep(0.02, FAST, STEP_DURATION),
         createStep(0.1, FAST, STEP_DURATION),
@@ -45,9 +56,9 @@ final class WarmUpPlan {
         createStep(0.5, 2, OVERLOAD_DURATION),
         createStep(0.6, FAST, STEP_DURATION),
         createStep(1, FAST, STEP_DURATION),
-        new WarmUpStep(1, FAST, FULL_RATE_DURATION, this::isCpuFullOrFalling),
+        new WarmUpStep(1, FAST, fullRateDuration, this::isCpuFullOrFalling),
         // Leaves the controls with a measurement of the true service time.
-        createStep(0.1, 1, STEP_DURATION));
+        new WarmUpStep(0.1, 1, MEASUREMENT_DURATION, this::isCpuFull));
   }
 
   private WarmUpStep createStep(double rateFactor, double slowdownFactor, Duration duration) {

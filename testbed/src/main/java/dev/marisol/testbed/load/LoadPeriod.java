@@ -64,6 +64,7 @@ final class LoadPeriod {
 
   /** Ends the arrivals at {@code endNanos} on the loop's clock, and then runs {@code onEnded}. */
   void stopAt(long endNanos, Runnable onEnded) {
+    riders.setPeriodEnd(endNanos);
     sender.stopAfter(
         endNanos - originNanos,
         () -> {

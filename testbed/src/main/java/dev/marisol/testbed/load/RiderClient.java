@@ -52,6 +52,7 @@ final class RiderClient {
   private final FixedDelayQueue retries;
 
   private boolean retrying = true;
+  private long periodEndNanos = Long.MAX_VALUE;
   private int openRequestCount;
   private int openAttemptCount;
   private long requestCount;
@@ -83,6 +84,14 @@ final class RiderClient {
     openRequestCount++;
     earlyPendingCount += arrival.timeNanos() < earlyEndNanos ? 1 : 0;
     new OpenRequest(arrival, message).sendAttempt();
+  }
+
+  /**
+   * Sets the end of the period, on the loop's clock. After it, a request that has timed out is not
+   * retried: it is already lost, and the load of its retries would affect no figure.
+   */
+  void setPeriodEnd(long endNanos) {
+    periodEndNanos = endNanos;
   }
 
   /** Sends no further retry or hedge. */
@@ -161,6 +170,10 @@ final class RiderClient {
     }
 
     private void scheduleRetry(Outcome outcome, long nowNanos) {
+      if (nowNanos >= periodEndNanos && getRemainingNanos(nowNanos) <= 0) {
+        scheduleAttempt(RiderPolicy.NEVER, nowNanos);
+        return;
+      }
       var random =
           new SplittableRandom(
               HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount);

@@ -8,11 +8,13 @@ import java.util.function.IntPredicate;
 
 /** Waits until no node of any host holds or receives rider work. */
 final class QueueDrain {
+  private static final long POLL_INTERVAL_NANOS = 100_000_000L;
+
   /**
-   * Longer than the sample interval of gateways, booking nodes and replicas, so that each poll sees
-   * a new sample from each.
+   * This many polls take longer than the sample interval of gateways, booking nodes and replicas,
+   * so they see a new sample from each.
    */
-  private static final long POLL_INTERVAL_NANOS = 600_000_000L;
+  private static final int MIN_IDLE_POLL_COUNT = 6;
 
   private final RunContext context;
   private final IntPredicate isRunning;
@@ -22,24 +24,30 @@ final class QueueDrain {
     this.isRunning = isRunning;
   }
 
-  /** Completes after one idle poll interval; {@code key} names this wait on every host. */
+  /** Completes once no count has changed for long enough; {@code key} names this wait on every host. */
   CompletableFuture<Void> waitUntilIdle(String key) {
-    return pollQueues(key, 0);
+    return pollQueues(key, 0, countWork(), 0);
   }
 
-  private CompletableFuture<Void> pollQueues(String key, int attempt) {
-    long previousWork = countWork();
+  private CompletableFuture<Void> pollQueues(
+      String key, int attempt, long previousWork, int previousIdleCount) {
     return Futures.sleep(context.loop(), POLL_INTERVAL_NANOS)
         .thenCompose(
             elapsed -> {
-              long activity =
-                  Math.abs(countWork() - previousWork)
-                      + sumMetric(Metric.QUEUE_LENGTH)
-                      + sumMetric(Metric.IN_SERVICE);
-              return context.hosts().agreeOnMaximum(key + "/" + attempt, activity);
-            })
-        .thenCompose(
-            activity -> activity == 0 ? Futures.getCompleted() : pollQueues(key, attempt + 1));
+              long work = countWork();
+              int idleCount = work == previousWork ? previousIdleCount + 1 : 0;
+              boolean isIdle =
+                  idleCount >= MIN_IDLE_POLL_COUNT
+                      && sumMetric(Metric.QUEUE_LENGTH) + sumMetric(Metric.IN_SERVICE) == 0;
+              return context
+                  .hosts()
+                  .agreeOnMaximum(key + "/" + attempt, isIdle ? 0 : 1)
+                  .thenCompose(
+                      activity ->
+                          activity == 0
+                              ? Futures.getCompleted()
+                              : pollQueues(key, attempt + 1, work, idleCount));
+            });
   }
 
   private long countWork() {

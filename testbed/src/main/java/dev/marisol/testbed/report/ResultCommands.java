@@ -6,6 +6,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.run.ExitStatus;
+import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,20 @@ public final class ResultCommands {
   public static int publishRuns(List<Path> runDirectories, Path outputDirectory, PrintWriter out)
       throws IOException {
     return reportRuns(checkFinishedRuns(runDirectories), ExitStatus.EXPECTED, outputDirectory, out);
+  }
+
+  /** Like {@link #publishRuns}, but checks two runs at a time, each in up to a third of the heap. */
+  public static int publishRunsConcurrently(
+      List<Path> runDirectories, Path outputDirectory, PrintWriter out)
+      throws IOException, InterruptedException {
+    try (JobPool jobs = new JobPool(2)) {
+      List<CompletableFuture<LabelledRun>> runs =
+          RunFinder.findRuns(runDirectories).stream()
+              .map(found -> jobs.submitJob(() -> checkFinishedRun(found)))
+              .toList();
+      return reportRuns(
+          jobs.awaitResult(JobPool.collectAll(runs)), ExitStatus.EXPECTED, outputDirectory, out);
+    }
   }
 
   /** Writes the files of a command that has further runs to make, and so has not passed yet. */
@@ -68,11 +84,15 @@ public final class ResultCommands {
   private static List<LabelledRun> checkFinishedRuns(List<Path> runDirectories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(runDirectories)) {
-      LabelledRun run = checkRun(found);
-      TimelineFile.writeFile(found.directories().get(0).resolve("timeline.csv"), run.result());
-      runs.add(run);
+      runs.add(checkFinishedRun(found));
     }
     return runs;
+  }
+
+  private static LabelledRun checkFinishedRun(RunFinder.FoundRun found) throws IOException {
+    LabelledRun run = checkRun(found);
+    TimelineFile.writeFile(found.directories().get(0).resolve("timeline.csv"), run.result());
+    return run;
   }
 
   /**
