@@ -1,7 +1,5 @@
 # A seeded stream for each group of keys
 
-The design is built and measured, and is not in use. Its code is the commit "Give each group of keys its own seeded arrivals", which "Hold back the seeded arrivals of key groups" reverts.
-
 ## Problem
 
 Every generator draws the whole arrival stream and discards the others' part, at 105 ns per arrival and generator. With 33 generators that is 3.5 µs per request, as much as sending it.
@@ -37,9 +35,9 @@ With the new request path, and with the timer queues of the same commit. The fig
 | 20, every attempt times out | 61,000/s, 14 to 20 µs, 3,600 B | 50,000/s, 12 µs, 2,090 B |
 | The same with twice the heap, one run | 62,600/s, 13 µs | 50,200/s, 9.3 µs |
 
-## Why it is held back
+## Why it was held back at first
 
-The distributions are the same, but every seeded simulation has other draws, and several tests pass only with the draws that they have. A test's seed and limit are never changed, so the system has to be fixed first.
+The distributions are the same, but every seeded simulation has other draws, and several tests pass only with the draws that they have. A test's seed and limit are never changed, so the system had to be fixed.
 These failed with the new streams, before the last calibration of the CPU costs. `IncidentsTest`, `BrokenPromisesTest` and `ChainRandomFaultsTest` were not run to their end.
 
 | test | result |

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A class-data archive of the node's classes, which halves a node's start-up and lets all nodes
- * share one copy of the classes. The launcher's build saves one beside the jars. Without that, one is
- * built in a temporary directory, which is deleted when this JVM exits.
+ * share one copy of the classes. The launcher's build saves one beside the jars. Without that, one
+ * is built in a temporary directory, which is deleted when this JVM exits.
  */
 public final class ClassArchive {
   /** An AOT cache also holds linked classes and call sites; see journal/cost-of-a-run.md. */

@@ -36,8 +36,8 @@ public final class JvmCommand {
 
   /**
    * Returns the command that starts a node on a host that runs {@code localNodeCount} of them. If
-   * no class archive is saved, the first call starts building one. Only compact nodes wait for it, for some seconds;
-   * others use it once it exists, which shortens their restarts.
+   * no class archive is saved, the first call starts building one. Only compact nodes wait for it,
+   * for some seconds; others use it once it exists, which shortens their restarts.
    *
    * @param requestRate the nominal requests per second of the whole chain
    * @param isRescued whether the run switches controls, which copying pauses would delay; see

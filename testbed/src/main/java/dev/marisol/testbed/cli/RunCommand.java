@@ -105,7 +105,10 @@ final class RunCommand implements Callable<Integer> {
       List<Path> runDirectories = executeRuns(runs, cpuCosts, path, out);
       out.println();
 
-      int status = simulated ? ResultCommands.publishRuns(runDirectories, path, out) : ResultCommands.publishRunsConcurrently(runDirectories, path, out);
+      int status =
+          simulated
+              ? ResultCommands.publishRuns(runDirectories, path, out)
+              : ResultCommands.publishRunsConcurrently(runDirectories, path, out);
       printUnusedExpectations(runs, out);
       return status;
     }

@@ -181,7 +181,9 @@ public final class ProcessRunner implements ChainRunner {
           .recorder()
           .runAtStart(
               () -> context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
-      List<WarmUpStep> warmUpSteps = new WarmUpPlan(group::sumCpuNanos).listSteps(scenario.workload().rateProfile().getMaxRate());
+      List<WarmUpStep> warmUpSteps =
+          new WarmUpPlan(group::sumCpuNanos)
+              .listSteps(scenario.workload().rateProfile().getMaxRate());
       runSequence(
           context,
           new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),

@@ -7,6 +7,7 @@ import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.node.http.RiderHttp1Client;
 import dev.marisol.node.http.RiderHttpClient;
+import dev.marisol.node.http.RoundRobinCaller;
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -127,9 +129,13 @@ public final class GeneratorMain {
       return new RiderHttp1Client(
           loop, gateway, scenario.inventory(), shadowTrains, () -> isWarmingUp);
     }
-    var client = new RiderHttpClient(loop, gateway, scenario.inventory(), shadowTrains);
-    loop.execute(client::connectIfIdle);
-    return client;
+    List<RiderHttpClient> clients =
+        Stream.generate(
+                () -> new RiderHttpClient(loop, gateway, scenario.inventory(), shadowTrains))
+            .limit(scenario.gateway().eventLoopCount())
+            .toList();
+    clients.forEach(client -> loop.execute(client::connectIfIdle));
+    return RoundRobinCaller.combineConnections(clients);
   }
 
   private void serveCommands(BufferedReader input) throws IOException {

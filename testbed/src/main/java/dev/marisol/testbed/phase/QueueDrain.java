@@ -24,7 +24,9 @@ final class QueueDrain {
     this.isRunning = isRunning;
   }
 
-  /** Completes once no count has changed for long enough; {@code key} names this wait on every host. */
+  /**
+   * Completes once no count has changed for long enough; {@code key} names this wait on every host.
+   */
   CompletableFuture<Void> waitUntilIdle(String key) {
     return pollQueues(key, 0, countWork(), 0);
   }

@@ -34,7 +34,9 @@ public final class ResultCommands {
     return reportRuns(checkFinishedRuns(runDirectories), ExitStatus.EXPECTED, outputDirectory, out);
   }
 
-  /** Like {@link #publishRuns}, but checks two runs at a time, each in up to a third of the heap. */
+  /**
+   * Like {@link #publishRuns}, but checks two runs at a time, each in up to a third of the heap.
+   */
   public static int publishRunsConcurrently(
       List<Path> runDirectories, Path outputDirectory, PrintWriter out)
       throws IOException, InterruptedException {
