@@ -3,6 +3,7 @@ package dev.marisol.controls.client;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.Health;
+import dev.marisol.controls.routing.Route;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -49,11 +50,7 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
 
   @Override
   public void sendCall(Call<Q> call, ReplyListener<R> listener) {
-    int index =
-        selector.selectEndpoint(
-            affinity.getHomeIndex(call.request()),
-            affinity.getSubstituteHash(call.request()),
-            call.route());
+    int index = selectReplica(call.request(), call.route());
     if (index == EndpointSelector.NO_ENDPOINT) {
       scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
       return;
@@ -64,6 +61,36 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
             call,
             listener.interceptReply(
                 reply -> listener.onReply(recordReply(index, reply, call.context().isRetry()))));
+  }
+
+  /**
+   * Returns the index of the replica for the next attempt and adds it to {@code route}, or returns
+   * {@link EndpointSelector#NO_ENDPOINT}. With {@link #recordReply}, it lets a caller that keeps
+   * the state of its attempts itself send them without {@link #sendCall}.
+   */
+  public int selectReplica(Q request, Route route) {
+    return selector.selectEndpoint(
+        affinity.getHomeIndex(request), affinity.getSubstituteHash(request), route);
+  }
+
+  /**
+   * Notes the reply of the replica at {@code index}, and returns the reply to pass on. A shed
+   * becomes a failure if another replica has room for the retry.
+   */
+  public R recordReply(int index, R reply, boolean isRetry) {
+    Outcome outcome = protocol.classifyReply(reply);
+    if (outcome == Outcome.ANSWERED) {
+      selector.recordAnswer(index);
+    } else if (outcome != Outcome.SHED) {
+      selector.recordFailure(index);
+    } else if (selector.hasShorterQueue(index)) {
+      // Retries are shed while first attempts still fit, and those would all move to a neighbour.
+      if (!isRetry) {
+        selector.recordFailure(index);
+      }
+      return protocol.createRefusal(Outcome.FAILED);
+    }
+    return reply;
   }
 
   @Override
@@ -96,25 +123,5 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
         .mapToLong(measure)
         .min()
         .orElse(0);
-  }
-
-  /**
-   * Returns the reply to pass on. A shed becomes a failure if another replica has room for the
-   * retry.
-   */
-  private R recordReply(int index, R reply, boolean isRetry) {
-    Outcome outcome = protocol.classifyReply(reply);
-    if (outcome == Outcome.ANSWERED) {
-      selector.recordAnswer(index);
-    } else if (outcome != Outcome.SHED) {
-      selector.recordFailure(index);
-    } else if (selector.hasShorterQueue(index)) {
-      // Retries are shed while first attempts still fit, and those would all move to a neighbour.
-      if (!isRetry) {
-        selector.recordFailure(index);
-      }
-      return protocol.createRefusal(Outcome.FAILED);
-    }
-    return reply;
   }
 }

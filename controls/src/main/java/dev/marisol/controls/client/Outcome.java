@@ -13,5 +13,18 @@ public enum Outcome {
   /** Failed without a lasting effect. */
   FAILED,
   /** Failed, but may have had a lasting effect, as a write that timed out. */
-  UNKNOWN
+  UNKNOWN;
+
+  /**
+   * Returns the outcome of a whole call whose last attempt had this one.
+   *
+   * @param wasForwarded whether any attempt had an outcome other than {@link #NOT_FORWARDED}
+   * @param mayHaveExecuted whether any attempt had the outcome {@link #UNKNOWN}
+   */
+  public Outcome includeEarlierAttempts(boolean wasForwarded, boolean mayHaveExecuted) {
+    if (mayHaveExecuted && this != ANSWERED) {
+      return UNKNOWN;
+    }
+    return wasForwarded && this == NOT_FORWARDED ? FAILED : this;
+  }
 }

@@ -91,14 +91,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
     @Override
     public void onResult(R result) {
-      Outcome outcome = protocol.classifyReply(result);
-      if (mayHaveExecuted && outcome != Outcome.ANSWERED && outcome != Outcome.UNKNOWN) {
-        listener.onReply(protocol.createRefusal(Outcome.UNKNOWN));
-      } else if (wasForwarded && outcome == Outcome.NOT_FORWARDED) {
-        listener.onReply(protocol.createRefusal(Outcome.FAILED));
-      } else {
-        listener.onReply(result);
-      }
+      Outcome lastOutcome = protocol.classifyReply(result);
+      Outcome outcome = lastOutcome.includeEarlierAttempts(wasForwarded, mayHaveExecuted);
+      listener.onReply(outcome == lastOutcome ? result : protocol.createRefusal(outcome));
     }
 
     private final class AttemptListener implements ReplyListener<R> {

@@ -7,6 +7,7 @@ import dev.marisol.peers.PeerPreset;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.booking.BookingControls;
@@ -49,6 +50,7 @@ public final class NodeAssembly {
   private final Metrics metrics;
   private final StaticPool staticPool;
   private final RecentReplies replies;
+  private final boolean hasStaticPool;
   private final ConcurrencyPool pool;
 
   /** The last three parameters outlast a switch of controls, unlike an assembly. */
@@ -76,8 +78,8 @@ public final class NodeAssembly {
     this.limit = createQueueDelayLimit(settings);
     this.deadlines =
         controls.has(Control.DEADLINES) ? DeadlinePolicy.END_TO_END : DeadlinePolicy.PER_ATTEMPT;
-    this.pool =
-        controls.has(Control.ADMISSION) || peer != null ? ConcurrencyPool.UNBOUNDED : staticPool;
+    this.hasStaticPool = !controls.has(Control.ADMISSION) && peer == null;
+    this.pool = hasStaticPool ? staticPool.createServicePool() : ConcurrencyPool.createUnbounded();
   }
 
   /** Builds a node with one event loop, and starts it listening. Call it on that loop. */
@@ -88,8 +90,13 @@ public final class NodeAssembly {
     return node;
   }
 
+  /** Ends {@code scope} once the service has answered the requests that it holds. */
+  void retireService(ScopedEnvironment scope) {
+    pool.runWhenIdle(() -> loop.execute(scope::close));
+  }
+
   void applyControls(ControlledStage stage) {
-    staticPool.setEnabled(pool == staticPool);
+    staticPool.setEnabled(hasStaticPool);
     stage.setControls(controls.has(Control.ADMISSION), peer, deadlines);
   }
 
@@ -163,6 +170,6 @@ public final class NodeAssembly {
         controls.has(Control.DEADLINES) ? deadlines : DeadlinePolicy.createPerAttempt(stage),
         // A shared lookup must not wait for a slot, since the reads that wait for it hold the
         // slots.
-        controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool);
+        controls.has(Control.COALESCING) ? ConcurrencyPool.createUnbounded() : pool);
   }
 }

@@ -52,7 +52,10 @@ public final class RunningNode implements RiderHandler {
   private ChainSettings settings;
   private @Nullable KeyRouter router;
   private Service service;
-  private RequestHandler handler;
+
+  /** Null unless the service has no lasting state, so that a switch of controls replaces it. */
+  private @Nullable Runnable retirementTask;
+
   private @Nullable LoopAdmission admission;
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
@@ -140,9 +143,9 @@ public final class RunningNode implements RiderHandler {
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
     } else if (request instanceof PollChanges) {
-      handler.handle(request, pollBudget.prioritizePoll(context), responder);
+      service.handle(request, pollBudget.prioritizePoll(context), responder);
     } else {
-      handler.handle(request, context, responder);
+      service.handle(request, context, responder);
     }
   }
 
@@ -156,10 +159,10 @@ public final class RunningNode implements RiderHandler {
       return;
     }
     settings = newSettings;
-    if (handler instanceof ReplaceableService previous) {
+    if (retirementTask != null) {
       Service previousService = service;
       replies.recordSwitch();
-      previous.retire();
+      retirementTask.run();
       startService();
       if (service instanceof BookingService booking
           && previousService instanceof BookingService previousBooking) {
@@ -167,7 +170,7 @@ public final class RunningNode implements RiderHandler {
       }
     } else {
       applyControls(createAssembly(environment));
-      if (handler instanceof StoreService store) {
+      if (service instanceof StoreService store) {
         store.setControls(ServiceControls.createStoreControls(newSettings));
       }
     }
@@ -239,7 +242,7 @@ public final class RunningNode implements RiderHandler {
     NodeAssembly assembly = createAssembly(scope == null ? environment : scope.getEnvironment());
     applyControls(assembly);
     service = assembly.createService(stage.getStage(), identity);
-    handler = scope == null ? service : new ReplaceableService(service, scope);
+    retirementTask = scope == null ? null : () -> assembly.retireService(scope);
     if (router != null) {
       service.setMembership(router);
     }

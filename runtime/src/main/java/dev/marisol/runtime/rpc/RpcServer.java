@@ -8,7 +8,6 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Frame;
-import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Transport;
 import java.util.function.LongSupplier;
 
@@ -30,17 +29,17 @@ public final class RpcServer {
   }
 
   private final class ServerConnection implements ConnectionHandler {
-    private final Connection connection;
+    private final RpcResponder.ReplyChannel channel;
     private final TransitEstimator transit = new TransitEstimator();
 
     ServerConnection(Connection connection) {
-      this.connection = connection;
+      channel = new RpcResponder.ReplyChannel(connection, backlogNanos);
     }
 
     @Override
     public void onFrame(Frame frame) {
       if (!(frame instanceof Frame.Request request)) {
-        connection.close();
+        channel.connection().close();
         return;
       }
       long nowNanos = clock.nanoTime();
@@ -59,19 +58,12 @@ public final class RpcServer {
               Deadline.between(clock, sentAtNanos - request.ageNanos(), deadlineNanos),
               new Priority(request.priority()),
               request.retry());
-      long callId = request.callId();
       // The request was sent before nowNanos, so a shifted time is never later than the true one.
       long clockOffsetNanos = request.sentAtNanos() - nowNanos;
       handler.handle(
           request.message(),
           context,
-          reply -> sendReply(callId, receivedAtNanos, reply.shiftTimes(clockOffsetNanos)));
-    }
-
-    private void sendReply(long callId, long receivedAtNanos, Message reply) {
-      if (callId != Frame.ONE_WAY) {
-        connection.send(new Frame.Reply(callId, backlogNanos.getAsLong(), receivedAtNanos, reply));
-      }
+          new RpcResponder(channel, request.callId(), receivedAtNanos, clockOffsetNanos));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.marisol.services.call;
 
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.client.AmplificationFilter;
+import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.CallFilter;
 import dev.marisol.controls.client.Client;
 import dev.marisol.controls.client.ClientStack;
@@ -51,6 +52,8 @@ public final class CallStacks {
   private final boolean hasBudget;
   private final EndpointFactory endpoints;
   private final ChainSettings.Calls calls;
+  private final DeadlinePolicy deadlines;
+  private final ConcurrencyPool retryPool;
   private final RetryBudget budget;
   private final CallFilter<Message, Message> timeout;
   private final CallFilter<Message, Message> retries;
@@ -74,6 +77,8 @@ public final class CallStacks {
     this.hasBudget = hasBudget;
     this.endpoints = endpoints;
     this.calls = calls;
+    this.deadlines = deadlines;
+    this.retryPool = retryPool;
     this.timeout =
         deadlines == DeadlinePolicy.END_TO_END
             ? new DeadlineFilter<>(Duration.ofNanos(calls.timeoutNanos()))
@@ -128,9 +133,24 @@ public final class CallStacks {
     };
   }
 
-  public Destination wrapBookingTier(Client<Message, Message> bookingTier) {
-    return Destination.of(
-        new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier));
+  /** Returns a handler that calls {@code bookingTier}, and gives each reply to {@code delivery}. */
+  public RequestHandler wrapBookingTier(
+      BalancedTier bookingTier, BalancedTier.ReplyDelivery delivery) {
+    if (!hasBudget && endpoints.failover() == null && deadlines != DeadlinePolicy.END_TO_END) {
+      return new FixedRetryClient(bookingTier, delivery, calls, deadlines, retryPool, endpoints);
+    }
+    return stackBookingTier(bookingTier, delivery);
+  }
+
+  /** The same with the filters of the controls, whichever of them are enabled. */
+  RequestHandler stackBookingTier(
+      Client<Message, Message> bookingTier, BalancedTier.ReplyDelivery delivery) {
+    Client<Message, Message> client =
+        new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier);
+    return (request, context, responder) -> {
+      Call<Message> call = new Call<>(request, context);
+      client.sendCall(call, reply -> delivery.deliverReply(call, reply, responder));
+    };
   }
 
   public Destination wrapCache(Endpoint cache) {

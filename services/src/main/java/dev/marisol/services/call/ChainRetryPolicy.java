@@ -64,6 +64,17 @@ record ChainRetryPolicy(
 
   @Override
   public void startRetry(Runnable sender, Runnable onRefused) {
-    pool.requeue(sender, onRefused);
+    pool.requeue(
+        new ConcurrencyPool.Waiter() {
+          @Override
+          public void onSlotAcquired() {
+            sender.run();
+          }
+
+          @Override
+          public void onWaitExpired() {
+            onRefused.run();
+          }
+        });
   }
 }

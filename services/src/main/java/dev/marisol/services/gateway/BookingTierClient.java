@@ -10,6 +10,7 @@ import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.call.BalancedTier;
 import dev.marisol.services.call.ChainProtocol;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.EndpointFactory;
@@ -19,15 +20,15 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** A gateway's {@link LoadBalancer} over the booking nodes of its membership. */
-final class BookingTierClient implements Client<Message, Message> {
+final class BookingTierClient implements BalancedTier {
   private final ChainSettings settings;
   private final EndpointFactory endpoints;
   private final EndpointSelector.Balancing balancing;
@@ -36,14 +37,14 @@ final class BookingTierClient implements Client<Message, Message> {
   private final Map<Integer, BookingNode> nodes = new TreeMap<>();
 
   private KeyRouter router;
-  private Client<Message, Message> balancer;
+  private ServingNodes serving;
 
   BookingTierClient(ChainSettings settings, GatewayService.Controls controls) {
     this.settings = settings;
     endpoints = controls.calls().getEndpoints();
     balancing = controls.balancing();
     router = KeyRouter.createInitial(settings.topology());
-    balancer = createBalancer();
+    serving = new ServingNodes();
   }
 
   void start() {
@@ -55,7 +56,7 @@ final class BookingTierClient implements Client<Message, Message> {
     List<Integer> previousNodes = router.listServingNodes(Tier.BOOKING);
     router = newRouter;
     if (!router.listServingNodes(Tier.BOOKING).equals(previousNodes)) {
-      balancer = createBalancer();
+      serving = new ServingNodes();
     }
     Set<Integer> members = router.getMembership().bookingNodes().listMembers();
     for (int index : List.copyOf(nodes.keySet())) {
@@ -68,23 +69,28 @@ final class BookingTierClient implements Client<Message, Message> {
   }
 
   @Override
+  public Members getMembers() {
+    return serving;
+  }
+
+  @Override
   public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
-    balancer.sendCall(call, listener);
+    serving.balancer.sendCall(call, listener);
   }
 
   @Override
   public Health getHealth() {
-    return balancer.getHealth();
+    return serving.balancer.getHealth();
   }
 
   @Override
   public long getRoundTripNanos() {
-    return balancer.getRoundTripNanos();
+    return serving.balancer.getRoundTripNanos();
   }
 
   @Override
   public long getBacklogNanos() {
-    return balancer.getBacklogNanos();
+    return serving.balancer.getBacklogNanos();
   }
 
   private BookingNode getNode(int tierIndex) {
@@ -93,23 +99,38 @@ final class BookingTierClient implements Client<Message, Message> {
   }
 
   /** The balancer's indexes are those within the tier, so it has a gap for each drained node. */
-  private Client<Message, Message> createBalancer() {
-    EventLoop loop = endpoints.environment().loop();
-    SortedSet<Integer> owners = router.getMembership().bookingNodes().ranges().listOwners();
-    List<Replica> serving =
-        IntStream.rangeClosed(0, owners.last())
-            .<Replica>mapToObj(
-                index -> owners.contains(index) ? getNode(index) : AbsentNode.INSTANCE)
-            .toList();
-    EndpointSelector selector =
-        new EndpointSelector(
-            serving,
-            balancing,
-            new FailoverTimes(settings.riderTimeoutNanos()).getBalancingScale(),
-            loop,
-            endpoints.environment().random());
-    selector.setCountsFailures(endpoints.failover() != null);
-    return new LoadBalancer<>(serving, selector, new KeyAffinity(), ChainProtocol.INSTANCE, loop);
+  private final class ServingNodes implements Members {
+    private final Replica[] replicas;
+    private final LoadBalancer<Message, Message> balancer;
+
+    ServingNodes() {
+      EventLoop loop = endpoints.environment().loop();
+      SortedSet<Integer> owners = router.getMembership().bookingNodes().ranges().listOwners();
+      replicas = new Replica[owners.last() + 1];
+      Arrays.setAll(
+          replicas, index -> owners.contains(index) ? getNode(index) : AbsentNode.INSTANCE);
+      EndpointSelector selector =
+          new EndpointSelector(
+              List.of(replicas),
+              balancing,
+              new FailoverTimes(settings.riderTimeoutNanos()).getBalancingScale(),
+              loop,
+              endpoints.environment().random());
+      selector.setCountsFailures(endpoints.failover() != null);
+      balancer =
+          new LoadBalancer<>(
+              List.of(replicas), selector, new KeyAffinity(), ChainProtocol.INSTANCE, loop);
+    }
+
+    @Override
+    public LoadBalancer<Message, Message> getBalancer() {
+      return balancer;
+    }
+
+    @Override
+    public Endpoint getEndpoint(int replicaIndex) {
+      return ((BookingNode) replicas[replicaIndex]).endpoint;
+    }
   }
 
   private final class KeyAffinity implements LoadBalancer.Affinity<Message> {

@@ -21,11 +21,13 @@ import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool;
+import dev.marisol.services.tier.FreeList;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
+import dev.marisol.services.tier.StoredRequest;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +49,8 @@ public final class GatewayService implements Service, CacheHolder {
   private final Controls controls;
   private final Metrics metrics;
   private final BookingTierClient bookingTier;
-  private final RouteReporter routes;
+  private final RouteReporter routes = new RouteReporter();
+  private final FreeList<OpenRequest> openRequests = new FreeList<>(OpenRequest::new);
   private final CapacityAdvertiser advertiser;
   private final RetryRanker retryRanker;
   private final @Nullable FeedPoller poller;
@@ -73,12 +76,12 @@ public final class GatewayService implements Service, CacheHolder {
     this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), nodeIndex, environment);
-    this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier));
+    RequestHandler bookingCalls = controls.calls().wrapBookingTier(bookingTier, routes);
     this.forwarder =
         controls.calls().hasBudget()
             ? new RepeatClassifier(
-                settings.riderTimeoutNanos(), loop, identity.failures(), routes::call)
-            : routes::call;
+                settings.riderTimeoutNanos(), loop, identity.failures(), bookingCalls)
+            : bookingCalls;
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =
         new SplittableRandom(
@@ -93,7 +96,7 @@ public final class GatewayService implements Service, CacheHolder {
         poller == null
             ? null
             : new EdgeCache(
-                controls.caches(), loop, poller.getFeeds(), forwarder, routes::call, metrics);
+                controls.caches(), loop, poller.getFeeds(), forwarder, bookingCalls, metrics);
     if (edgeCache == null) {
       // The gauge may still be bound to the cache of the controls before a switch.
       metrics.bind(Metric.CACHE_ENTRIES, () -> 0);
@@ -163,20 +166,34 @@ public final class GatewayService implements Service, CacheHolder {
             received.deadline().withExpiry(deadlineNanos),
             classifyRequest(request, received.isRetry()),
             received.isRetry());
-    riderHandler.handle(
-        request,
-        context,
-        reply -> {
-          Message checked =
-              reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
-          advertiser.recordRequest(request);
-          retryRanker.recordReply(context.priority(), checked);
-          countReply(checked, startNanos);
-          responder.reply(
-              checked instanceof Refusal refusal
-                  ? routes.addRoute(request, refusal, startNanos, loop.nanoTime())
-                  : checked);
-        });
+    OpenRequest openRequest = openRequests.acquire();
+    openRequest.store(request, context, responder);
+    riderHandler.handle(request, context, openRequest);
+  }
+
+  /** A rider's request until its reply. */
+  private final class OpenRequest extends StoredRequest implements Responder {
+    void store(RiderRequest request, RequestContext context, Responder responder) {
+      storeRequest(request, context);
+      storeResponder(responder);
+    }
+
+    @Override
+    public void reply(Message reply) {
+      Responder responder = takeResponder();
+      RiderRequest request = (RiderRequest) takeRequest();
+      long startNanos = getStartNanos();
+      Message checked =
+          reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
+      advertiser.recordRequest(request);
+      retryRanker.recordReply(loadPriority(), checked);
+      countReply(checked, startNanos);
+      openRequests.release(this);
+      responder.reply(
+          checked instanceof Refusal refusal
+              ? routes.addRoute(request, refusal, startNanos, loop.nanoTime())
+              : checked);
+    }
   }
 
   /** With {@code priority}, bookings come first. */

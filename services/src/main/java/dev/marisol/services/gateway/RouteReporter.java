@@ -1,57 +1,33 @@
 package dev.marisol.services.gateway;
 
-import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.client.Call;
-import dev.marisol.controls.client.ReplyListener;
-import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.call.Destination;
+import dev.marisol.services.call.BalancedTier;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RoutedRefusal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the booking tier, and adds a call's route to the rider's reply if that is a slow refusal.
+ * Adds the route of a call to the booking tier to the rider's reply if that is a slow refusal.
  *
  * <p>A reply passes from the booking tier to the rider within one callback, so the route waits in a
  * field for the duration of that callback. The handlers in between see a plain {@link Refusal}, and
  * no request allocates anything for its route. Confined to the event loop.
  */
-final class RouteReporter implements Destination {
+final class RouteReporter implements BalancedTier.ReplyDelivery {
   /** Half of the promised 50 ms. A faster refusal needs no excuse, and keeps its prebuilt bytes. */
   private static final long MIN_REPORTED_NANOS = Duration.ofMillis(25).toNanos();
-
-  private final Destination bookingTier;
 
   /** The call whose reply is being delivered, or null outside such a callback. */
   private @Nullable Call<Message> endingCall;
 
-  RouteReporter(Destination bookingTier) {
-    this.bookingTier = bookingTier;
-  }
-
   @Override
-  public void call(Message request, RequestContext context, Responder responder) {
-    Call<Message> call = new Call<>(request, context);
-    sendCall(
-        call,
-        reply -> {
-          endingCall = call;
-          responder.reply(reply);
-          endingCall = null;
-        });
-  }
-
-  @Override
-  public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
-    bookingTier.sendCall(call, listener);
-  }
-
-  @Override
-  public Health getHealth() {
-    return bookingTier.getHealth();
+  public void deliverReply(Call<Message> call, Message reply, Responder responder) {
+    endingCall = call;
+    responder.reply(reply);
+    endingCall = null;
   }
 
   /**

@@ -1,28 +1,69 @@
 package dev.marisol.services.tier;
 
 import dev.marisol.runtime.rpc.RequestHandler;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the requests that a tier works on at once. */
-public interface ConcurrencyPool {
-  /** No bound, for a tier whose admission control replaces the pool. */
-  ConcurrencyPool UNBOUNDED =
-      new ConcurrencyPool() {
-        @Override
-        public RequestHandler wrap(RequestHandler handler) {
-          return handler;
-        }
+/** Counts the requests that one service holds, and may bound those that it works on at once. */
+public abstract class ConcurrencyPool {
+  /** A request that waits for a slot. Exactly one of its methods is called. */
+  public interface Waiter {
+    void onSlotAcquired();
 
-        @Override
-        public void requeue(Runnable onResume, Runnable onExpiry) {
-          onResume.run();
-        }
-      };
+    /** The wait has ended without a slot. The request must be replied to. */
+    void onWaitExpired();
+  }
 
-  /** Returns a handler whose requests each hold a slot until they are replied to. */
-  RequestHandler wrap(RequestHandler handler);
+  private int openRequestCount;
+  private @Nullable Runnable idleTask;
 
-  /**
-   * Gives up the calling request's slot and waits for another. {@code onExpiry} must reply to it.
-   */
-  void requeue(Runnable onResume, Runnable onExpiry);
+  /** Returns a pool without a bound, for a tier whose admission control replaces it. */
+  public static ConcurrencyPool createUnbounded() {
+    return new ConcurrencyPool() {
+      @Override
+      public RequestHandler wrap(RequestHandler handler) {
+        return (request, context, responder) -> {
+          recordRequest();
+          handler.handle(
+              request,
+              context,
+              reply -> {
+                responder.reply(reply);
+                recordReply();
+              });
+        };
+      }
+
+      @Override
+      public void requeue(Waiter waiter) {
+        waiter.onSlotAcquired();
+      }
+    };
+  }
+
+  /** Returns a handler whose requests each hold a slot until their one reply. */
+  public abstract RequestHandler wrap(RequestHandler handler);
+
+  /** Gives up the calling request's slot and waits for another. */
+  public abstract void requeue(Waiter waiter);
+
+  /** Runs {@code task} once, when every request so far has had its reply. */
+  public final void runWhenIdle(Runnable task) {
+    if (openRequestCount == 0) {
+      task.run();
+    } else {
+      idleTask = task;
+    }
+  }
+
+  final void recordRequest() {
+    openRequestCount++;
+  }
+
+  final void recordReply() {
+    Runnable task = idleTask;
+    if (--openRequestCount == 0 && task != null) {
+      idleTask = null;
+      task.run();
+    }
+  }
 }

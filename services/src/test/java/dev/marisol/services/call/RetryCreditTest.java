@@ -45,12 +45,13 @@ class RetryCreditTest {
   @CsvSource({"false, 4", "true, 1"})
   void gatewayEarnsNoCreditFromRetries(boolean isRetry, int expectedAttemptCount) {
     receiveRequests(Tier.GATEWAY, isRetry, Refusal.UNAVAILABLE)
-        .wrapBookingTier(
+        .stackBookingTier(
             (call, listener) -> {
               attemptCount++;
               environment.loop().execute(() -> listener.onReply(Refusal.UNAVAILABLE));
-            })
-        .call(READ, RequestContext.DEFAULT, reply -> {});
+            },
+            (call, reply, responder) -> responder.reply(reply))
+        .handle(READ, RequestContext.DEFAULT, reply -> {});
     world.runFor(MILLISECONDS.toNanos(100));
 
     assertThat(attemptCount).isEqualTo(expectedAttemptCount);
@@ -95,7 +96,7 @@ class RetryCreditTest {
             endpoints,
             /* hasBudget= */ true,
             DeadlinePolicy.END_TO_END,
-            ConcurrencyPool.UNBOUNDED);
+            ConcurrencyPool.createUnbounded());
     for (int count = 0; count < 100; count++) {
       stacks
           .wrapHandler((request, context, responder) -> responder.reply(reply))

@@ -1,0 +1,96 @@
+package dev.marisol.services.tier;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The base of an object from a {@link FreeList} that holds a waiting request. It keeps a read and
+ * its context as primitive values, so the objects that they arrived in die young. Other requests
+ * are rare, and are kept as they are. See journal/rpc-request-path.md.
+ */
+public abstract class StoredRequest {
+  /** Null for a read. */
+  private @Nullable Message otherRequest;
+
+  private @Nullable Responder responder;
+  private int key;
+  private long startNanos;
+  private long timeoutNanos;
+  private byte priorityLevel;
+  private boolean hasDeadline;
+  private boolean isRetry;
+
+  protected final void storeRequest(Message request, RequestContext context) {
+    if (request instanceof ReadAvailability read) {
+      key = read.key();
+    } else {
+      otherRequest = request;
+    }
+    hasDeadline = !context.deadline().equals(Deadline.NONE);
+    startNanos = context.deadline().getStartNanos();
+    timeoutNanos = context.deadline().getTimeoutNanos();
+    priorityLevel = (byte) context.priority().level();
+    isRetry = context.isRetry();
+  }
+
+  protected final Message loadRequest() {
+    return otherRequest == null ? new ReadAvailability(key) : otherRequest;
+  }
+
+  /** Returns the request, and drops the reference to it so that this object can be released. */
+  protected final Message takeRequest() {
+    Message request = loadRequest();
+    if (otherRequest != null) {
+      otherRequest = null;
+    }
+    return request;
+  }
+
+  /** Returns the context. {@code clock} must show the same time as that of the stored deadline. */
+  protected final RequestContext loadContext(NanoClock clock) {
+    return new RequestContext(
+        hasDeadline ? Deadline.of(clock, startNanos, timeoutNanos) : Deadline.NONE,
+        loadPriority(),
+        isRetry);
+  }
+
+  protected final Priority loadPriority() {
+    return new Priority(Byte.toUnsignedInt(priorityLevel));
+  }
+
+  protected final long getStartNanos() {
+    return startNanos;
+  }
+
+  protected final boolean isRetry() {
+    return isRetry;
+  }
+
+  protected final void markAsRetry() {
+    isRetry = true;
+  }
+
+  protected final void storeResponder(Responder newResponder) {
+    responder = newResponder;
+  }
+
+  protected final boolean hasResponder() {
+    return responder != null;
+  }
+
+  /** Returns the responder once. A second reply could otherwise reach another request's caller. */
+  protected final Responder takeResponder() {
+    Responder taken = responder;
+    if (taken == null) {
+      throw new IllegalStateException("a request got a second reply");
+    }
+    responder = null;
+    return taken;
+  }
+}
