@@ -10,4 +10,4 @@ faults:
   - {at: 20s, type: surge, factor: 5, duration: 3s}
   # A fast core could serve the whole surge with 0.3 cores.
   - {at: 20s, type: cpu_limit, target: gateway, cpu: 0.15, duration: 3s}
-expect: {controls_off: collapsed, controls_on: recovered}
+expect: {controls_off: collapsed, controls_on: {verdict: recovered, broken_promises: [shed_latency]}}
