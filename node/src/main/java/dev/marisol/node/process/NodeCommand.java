@@ -33,10 +33,6 @@ public sealed interface NodeCommand {
     void preloadCache(PreloadCache command);
 
     void verifyFiles();
-
-    void requireMark(RequireMark command);
-
-    void readMark();
   }
 
   /** Replaces the node's conditions. */
@@ -109,24 +105,13 @@ public sealed interface NodeCommand {
   }
 
   /**
-   * Makes a replica refuse to lead without the bookings of {@code mark}, and send {@link
-   * NodeEvent.MarkRead} from then on. It belongs among the commands of the launch.
+   * Makes a replica refuse to lead without the bookings of {@code mark}, and keep its {@link
+   * ReplicaMarkFile} at {@code markPath}. It has an effect only among the commands of the launch,
+   * which the node reads as it starts the replica.
    */
-  record RequireMark(HighWaterMark mark) implements NodeCommand {
+  record RequireMark(HighWaterMark mark, String markPath) implements NodeCommand {
     @Override
-    public void applyTo(Handler handler) {
-      handler.requireMark(this);
-    }
-  }
-
-  /**
-   * Makes a replica send its present {@link NodeEvent.MarkRead}, if it has one, and then confirm.
-   */
-  record ReadMark() implements NodeCommand {
-    @Override
-    public void applyTo(Handler handler) {
-      handler.readMark();
-    }
+    public void applyTo(Handler handler) {}
   }
 
   /** Replaces the contents of the node's caches. */

@@ -1,6 +1,5 @@
 package dev.marisol.node.process;
 
-import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.tier.Metric;
 import java.util.List;
 
@@ -14,9 +13,6 @@ public sealed interface NodeEvent {
 
   /** A replica's files hold all that it has synced. It precedes the command's confirmation. */
   record FilesVerified() implements NodeEvent {}
-
-  /** How far a replica has come, sent with its metrics after a {@link NodeCommand.RequireMark}. */
-  record MarkRead(HighWaterMark mark) implements NodeEvent {}
 
   /**
    * The node's metrics, sent every 100 ms by store replicas and every 500 ms by other nodes.

@@ -16,6 +16,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.StoreService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,9 +55,6 @@ final class NodeProcess implements NodeCommand.Handler {
   private final RunningNode node;
 
   private final @Nullable GatewayFrontEnd frontEnd;
-
-  /** Confined to {@link #loop}. */
-  private boolean publishesMarks;
 
   private NodeProcess(NodeLaunch launch, Consumer<NodeEvent> events) throws IOException {
     this.launch = launch;
@@ -167,22 +165,6 @@ final class NodeProcess implements NodeCommand.Handler {
     }
   }
 
-  @Override
-  public void requireMark(NodeCommand.RequireMark command) {
-    loop.runAndWait(() -> applyMark(node, command));
-  }
-
-  @Override
-  public void readMark() {
-    loop.callAndWait(this::publishMark).join();
-  }
-
-  private CompletableFuture<Void> publishMark() {
-    return node.findStore()
-        .orElseThrow()
-        .readMark(mark -> publishEvent(new NodeEvent.MarkRead(mark)));
-  }
-
   /** A replica gets its mark in the same task, since it could lead by the next one. */
   private RunningNode startLoop(int loopIndex) {
     RunningNode started = loops.startLoop(loopIndex);
@@ -191,15 +173,13 @@ final class NodeProcess implements NodeCommand.Handler {
     }
     for (NodeCommand command : launch.initialCommands()) {
       if (command instanceof NodeCommand.RequireMark requirement) {
-        applyMark(started, requirement);
+        ReplicaMarkFile file =
+            new ReplicaMarkFile(
+                Path.of(requirement.markPath()), topology.getShard(launch.nodeIndex()));
+        started.findStore().orElseThrow().setRequiredMark(requirement.mark(), file::writeMark);
       }
     }
     return started;
-  }
-
-  private void applyMark(RunningNode replica, NodeCommand.RequireMark command) {
-    replica.findStore().orElseThrow().setRequiredMark(command.mark());
-    publishesMarks = true;
   }
 
   private void listen() {
@@ -223,9 +203,6 @@ final class NodeProcess implements NodeCommand.Handler {
     takeSample(
         sample -> {
           publishEvent(sample);
-          if (publishesMarks) {
-            var unused = publishMark();
-          }
           loop.schedule(getSampleIntervalNanos(), this::publishSamples);
         });
   }

@@ -1,6 +1,5 @@
 package dev.marisol.node.process;
 
-import dev.marisol.services.store.ledger.HighWaterMark;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,20 +12,13 @@ public final class NodeProtocol {
   private static final String READY = "ready";
   private static final String CONFIRMED = "confirmed";
   private static final String FILES_VERIFIED = "verified";
-  private static final String MARK_PREFIX = "mark ";
 
   private NodeProtocol() {}
 
-  /**
-   * Returns a word, the fields of a mark, or the time and values of a sample, separated by spaces.
-   */
+  /** Returns a word, or the time and values of a sample, separated by spaces. */
   static String encodeEvent(NodeEvent event) {
     if (event instanceof NodeEvent.FilesVerified) {
       return FILES_VERIFIED;
-    }
-    if (event instanceof NodeEvent.MarkRead read) {
-      HighWaterMark mark = read.mark();
-      return MARK_PREFIX + mark.shardId() + " " + mark.bookingCount() + " " + mark.hash();
     }
     if (!(event instanceof NodeEvent.MetricsRead sample)) {
       return event instanceof NodeEvent.Ready ? READY : CONFIRMED;
@@ -44,11 +36,6 @@ public final class NodeProtocol {
     }
     if (line.equals(READY) || line.equals(CONFIRMED)) {
       return line.equals(READY) ? new NodeEvent.Ready() : new NodeEvent.Confirmed();
-    }
-    if (line.startsWith(MARK_PREFIX)) {
-      List<Long> fields = parseNumbers(line.substring(MARK_PREFIX.length()));
-      return new NodeEvent.MarkRead(
-          new HighWaterMark(fields.get(0), Math.toIntExact(fields.get(1)), fields.get(2)));
     }
     List<Long> numbers = parseNumbers(line);
     return new NodeEvent.MetricsRead(numbers.remove(0), numbers);

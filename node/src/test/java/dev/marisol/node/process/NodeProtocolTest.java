@@ -30,8 +30,7 @@ class NodeProtocolTest {
             new NodeCommand.SetMembership(ChainMembership.createInitial(settings.topology())),
             new NodeCommand.SetAddress(3, 2, new NodeAddress("b", 4, 5, 6)),
             new NodeCommand.VerifyFiles(),
-            new NodeCommand.ReadMark(),
-            new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5)),
+            new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5), "marks/store-0-0.0"),
             new NodeCommand.PreloadCache(
                 new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
     List<NodeAddress> addresses =
@@ -62,7 +61,6 @@ class NodeProtocolTest {
             new NodeEvent.Ready(),
             new NodeEvent.Confirmed(),
             new NodeEvent.FilesVerified(),
-            new NodeEvent.MarkRead(new HighWaterMark(-5, 7, Long.MIN_VALUE)),
             new NodeEvent.MetricsRead(-5, List.of(0L, Long.MAX_VALUE)))) {
       assertThat(NodeProtocol.decodeEvent(NodeProtocol.encodeEvent(event))).isEqualTo(event);
     }

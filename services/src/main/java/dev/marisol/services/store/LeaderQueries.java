@@ -23,10 +23,10 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.tier.ServiceStage;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -49,6 +49,7 @@ final class LeaderQueries {
   private final Supplier<StoreControls> controls;
   private final CommitLatencyEstimator commitLatency;
   private final ReadBarrier barrier;
+  private final BookingBatcher<Query> batcher;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
@@ -73,6 +74,7 @@ final class LeaderQueries {
     this.queueDelayNanos = queueDelayNanos;
     this.assessment = assessment;
     this.observations = assessment.getObservations();
+    this.batcher = new BookingBatcher<>(queryLoop, this::replicateBookings);
     this.barrier = new ReadBarrier(queryLoop, roundStarter, observations::recordReplicationLatency);
   }
 
@@ -119,6 +121,7 @@ final class LeaderQueries {
   void close(NotLeader newRedirect) {
     redirect = newRedirect;
     List.copyOf(queriesInService).forEach(query -> query.sendReply(newRedirect));
+    batcher.takeBookings().forEach(query -> query.sendReply(newRedirect));
     stage.evictQueuedWork();
     barrier.close();
   }
@@ -128,23 +131,16 @@ final class LeaderQueries {
     List.copyOf(pendingBookings).forEach(query -> query.sendReply(Refusal.OUTCOME_UNKNOWN));
   }
 
-  private void replicateBooking(BookSeat request, Query query) {
+  private void replicateBookings(List<Query> queries) {
     long startNanos = queryLoop.nanoTime();
-    pendingBookings.add(query);
-    CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
-    Consumer<Message> onResult =
-        result ->
-            finishReplication(
-                startNanos,
-                () -> {
-                  pendingBookings.remove(query);
-                  query.sendReply(result);
-                  finishCommit(commit);
-                });
+    List<ReplicatedBooking> batch = new ArrayList<>(queries.size());
+    for (Query query : queries) {
+      batch.add(new ReplicatedBooking(query, startNanos));
+    }
     replicationLoop.execute(
         () -> {
-          commit.recordProposal(leader.getLastSyncNanos());
-          leader.bookSeat(request, onResult);
+          batch.forEach(booking -> booking.commit.recordProposal(leader.getLastSyncNanos()));
+          leader.bookSeats(batch);
         });
   }
 
@@ -215,6 +211,34 @@ final class LeaderQueries {
         });
   }
 
+  /** A booking from its batch's departure until its result. */
+  private final class ReplicatedBooking implements Leader.Booking {
+    private final Query query;
+    private final long startNanos;
+    private final CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
+
+    ReplicatedBooking(Query query, long startNanos) {
+      this.query = query;
+      this.startNanos = startNanos;
+    }
+
+    @Override
+    public BookSeat getRequest() {
+      return (BookSeat) query.request;
+    }
+
+    @Override
+    public void onResult(Message result) {
+      finishReplication(
+          startNanos,
+          () -> {
+            pendingBookings.remove(query);
+            query.sendReply(result);
+            finishCommit(commit);
+          });
+    }
+  }
+
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
     private final RequestContext context;
@@ -266,11 +290,13 @@ final class LeaderQueries {
         return;
       }
       responder = stage.trackDownstream(context, responder);
-      if (!(request instanceof BookSeat booking)) {
+      if (!(request instanceof BookSeat)) {
         round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
-        replicateBooking(booking, this);
+        pendingBookings.add(this);
+        batcher.addBooking(
+            this, queryLoop.nanoTime(), deadline.getExpiryNanos(), leader.getLastSyncNanos());
       } else {
         sendReply(controls.get().refusesLateQueries() ? Refusal.SHED : Refusal.UNAVAILABLE);
       }

@@ -40,6 +40,7 @@ import dev.marisol.services.store.leadership.ReplicationLatency;
 import dev.marisol.services.store.leadership.TransferBackoff;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaStatus;
@@ -52,7 +53,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,7 @@ public final class StoreService implements Service {
   private final TermConfirmation termConfirmation;
   private final ReplicationLatency replicationLatency;
   private final TransferBackoff transferBackoff;
-  private final MarkGuard markGuard = new MarkGuard();
+  private final MarkGuard markGuard;
   private volatile StoreControls controls;
   private int term;
   private long lastRelayNanos;
@@ -153,14 +153,13 @@ public final class StoreService implements Service {
             identity.getMajority(),
             queryLoop,
             () -> replica.findSyncNanos().orElse(Long.MAX_VALUE));
+    this.markGuard = new MarkGuard(queryLoop, replicationLoop, otherReplicas, replica::isRecovered);
     this.termConfirmation = new TermConfirmation(replica, otherReplicas, identity.getMajority());
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
     metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
     metrics.bind(Metric.STORE_AWAITED_REPLICAS, replica::getAwaitedReplicas);
-    metrics.bind(
-        Metric.STORE_DIRECTORY_CONFLICT,
-        () -> markGuard.findConflict().orElse(replica.getConflict()).getCode());
+    metrics.bind(Metric.STORE_DIRECTORY_CONFLICT, () -> getConflict().getCode());
     metrics.bind(Metric.STORE_GENERATION, () -> replication.generations().own());
     metrics.bind(Metric.STORE_PHASE, () -> replica.getPhase().getCode());
     metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
@@ -181,28 +180,15 @@ public final class StoreService implements Service {
   }
 
   /**
-   * Makes this replica refuse to lead unless it has the bookings of {@code mark}. Call it in the
-   * task of the query loop that starts the service.
+   * Makes this replica refuse to lead unless it has the bookings of {@code mark}. Call it once, in
+   * the task of the query loop that starts the service.
+   *
+   * @param markWriter gets each later mark on the replication loop, before its last bookings are
+   *     acknowledged
    */
-  public void setRequiredMark(HighWaterMark mark) {
+  public void setRequiredMark(HighWaterMark mark, Consumer<HighWaterMark> markWriter) {
     markGuard.setRequiredMark(mark);
-  }
-
-  /**
-   * Passes the replica's present mark to {@code consumer} on the replication loop, unless the
-   * replica is recovering or lacks the required mark. The result completes afterwards in both
-   * cases.
-   */
-  public CompletableFuture<Void> readMark(Consumer<HighWaterMark> consumer) {
-    return CompletableFuture.runAsync(
-        () -> {
-          if (replica.isRecovered()) {
-            markGuard
-                .findMark(getDirectory().readShardId(), getDirectory().getLedger())
-                .ifPresent(consumer);
-          }
-        },
-        replicationLoop::execute);
+    replica.setLedgerListener(directory -> markGuard.writeMark(directory, markWriter));
   }
 
   public void setControls(StoreControls controls) {
@@ -307,6 +293,10 @@ public final class StoreService implements Service {
   }
 
   private void measureReplica(MeasureReplica request, RequestContext context, Responder responder) {
+    if (!markGuard.hasMark()) {
+      responder.reply(Refusal.UNAVAILABLE);
+      return;
+    }
     switch (request) {
       case NO_OPERATION -> responder.reply(new Measurement(0));
       case READ_SERVICE_TIME ->
@@ -316,6 +306,11 @@ public final class StoreService implements Service {
       case REPLICATION_LATENCY ->
           replicationLatency.measureLatency(nanos -> responder.reply(new Measurement(nanos)));
     }
+  }
+
+  private DirectoryConflict getConflict() {
+    DirectoryConflict markConflict = markGuard.getConflict();
+    return markConflict == DirectoryConflict.NONE ? replica.getConflict() : markConflict;
   }
 
   private ReplicaTiming getTiming() {

@@ -17,6 +17,7 @@ import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.store.replication.ReplicationCodec;
+import dev.marisol.services.store.replication.TestBooking;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -302,7 +303,7 @@ final class DuplicateFaults {
     private void bookSeats(Environment.Replication process) {
       process.loop().schedule(MILLISECONDS.toNanos(40), () -> bookSeats(process));
       if (leader != null) {
-        leader.bookSeat(SimulatedShard.createRequest(riderCount++), result -> {});
+        TestBooking.bookSeat(leader, SimulatedShard.createRequest(riderCount++), result -> {});
       }
     }
   }

@@ -26,6 +26,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaPhase;
@@ -68,6 +69,8 @@ final class SimulatedShard {
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private final List<Redirects> redirects = new ArrayList<>();
+  private final Map<Integer, HighWaterMark> requiredMarks = new TreeMap<>();
+  private final Map<Integer, HighWaterMark> writtenMarks = new TreeMap<>();
   private Runnable eventCheck = () -> {};
   private BooleanSupplier isToldGenerations = () -> false;
   private boolean hasControls;
@@ -214,6 +217,16 @@ final class SimulatedShard {
 
   void transferLeadership(int leader, int successor) {
     members[leader].queryLoop.execute(() -> members[leader].service.transferLeadership(successor));
+  }
+
+  /** Applies to the later processes of {@code replica}. */
+  void requireMark(int replica, HighWaterMark mark) {
+    requiredMarks.put(replica, mark);
+  }
+
+  /** Returns the last mark that a process with a required one has written. */
+  HighWaterMark getWrittenMark(int replica) {
+    return writtenMarks.getOrDefault(replica, HighWaterMark.NONE);
   }
 
   void setServiceTimeMillis(long millis) {
@@ -543,6 +556,10 @@ final class SimulatedShard {
               maxLedgerBytes);
       new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
       process.loop().execute(service::start);
+      if (requiredMarks.containsKey(replica)) {
+        service.setRequiredMark(
+            requiredMarks.get(replica), mark -> writtenMarks.put(replica, mark));
+      }
       queryLoop = process.loop();
     }
   }

@@ -1,12 +1,14 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.node.process.ReplicaMarkFile;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import java.nio.file.Path;
 
 /** Remembers how far each shard has come, beyond the life of its replicas' directories. */
 public interface MarkRecorder {
   /** Returns the mark that a replica of {@code shard} must include before it serves. */
-  HighWaterMark getMark(int shard);
+  HighWaterMark readMark(int shard);
 
-  /** Takes the present mark of a replica of {@code shard} that runs on this host. */
-  void recordMark(int shard, HighWaterMark mark);
+  /** Returns the path of the {@link ReplicaMarkFile} of a replica on this host. */
+  Path getMarkPath(String replicaName, int generation);
 }

@@ -1,7 +1,5 @@
 package dev.marisol.testbed.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeAddress;
@@ -322,25 +320,6 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         .thenApply(read -> verifiedNodes.remove(node));
   }
 
-  /**
-   * Kills this host's gateways, and completes once its replicas have reported their marks. These
-   * then include every booking that the gateways have acknowledged.
-   */
-  public CompletableFuture<Void> collectFinalMarks() {
-    return Futures.runAll(
-            listNodesWithProcess(Tier.GATEWAY), node -> Futures.call(done -> kill(node, done)))
-        .thenCompose(
-            killed ->
-                Futures.runAll(
-                    listNodesWithProcess(Tier.STORE),
-                    node ->
-                        Futures.call(done -> sendCommand(node, new NodeCommand.ReadMark(), done))));
-  }
-
-  private List<Integer> listNodesWithProcess(Tier tier) {
-    return limitersByNode.keySet().stream().filter(node -> topology.getTier(node) == tier).toList();
-  }
-
   /** Frees the saved disks. */
   @Override
   public void close() throws IOException {
@@ -434,7 +413,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
             dataDirectory.toString(),
             new LaunchGenerations(generation, listAdmittedGenerations(node)),
             true,
-            listInitialCommands(node, false, NodeConditions.HEALTHY));
+            listInitialCommands(node, generation, false, NodeConditions.HEALTHY));
     process.sendLine(NodeProtocol.LAUNCH.encode(launch), () -> {});
     readEvents(node, process, onSample, onDeath);
     return process;
@@ -528,7 +507,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
             new LaunchGenerations(
                 layout.generationsByNode().get(node), listAdmittedGenerations(node)),
             selfWarmUp,
-            listInitialCommands(node, isChainWarmingUp, conditions));
+            listInitialCommands(
+                node, layout.generationsByNode().get(node), isChainWarmingUp, conditions));
     process.sendLine(
         NodeProtocol.LAUNCH.encode(launch),
         () -> {
@@ -565,13 +545,16 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   }
 
   private List<NodeCommand> listInitialCommands(
-      int node, boolean isChainWarmingUp, NodeConditions conditions) {
+      int node, int generation, boolean isChainWarmingUp, NodeConditions conditions) {
     List<NodeCommand> commands = new ArrayList<>();
     commands.add(new NodeCommand.SetConditions(conditions));
     commands.add(new NodeCommand.SetMembership(router.getMembership()));
     commands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
     if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
-      commands.add(new NodeCommand.RequireMark(markRecorder.getMark(topology.getShard(node))));
+      commands.add(
+          new NodeCommand.RequireMark(
+              markRecorder.readMark(topology.getShard(node)),
+              markRecorder.getMarkPath(topology.getNodeName(node), generation).toString()));
     }
     return commands;
   }
@@ -613,8 +596,6 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     if (event instanceof NodeEvent.MetricsRead sample) {
       long[] values = sample.values().stream().mapToLong(Long::longValue).toArray();
       onSample.accept(new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
-    } else if (event instanceof NodeEvent.MarkRead read) {
-      requireNonNull(markRecorder).recordMark(topology.getShard(node), read.mark());
     } else if (event instanceof NodeEvent.FilesVerified) {
       verifiedNodes.add(node);
     } else {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.node.process.ReplicaMarkFile.ShardMark;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import java.util.Collections;
 import java.util.List;
@@ -68,6 +69,15 @@ record ChainMarks(int formatVersion, long restoredAtMillis, Map<Integer, HighWat
     Map<Integer, HighWaterMark> raised = new TreeMap<>(shards);
     raised.put(shard, previous.mergeWith(mark));
     return new ChainMarks(FORMAT_VERSION, restoredAtMillis, raised);
+  }
+
+  /** Returns these marks with each of {@code marks} that does not contradict them. */
+  ChainMarks raiseMarks(List<ShardMark> marks) {
+    ChainMarks raised = this;
+    for (ShardMark mark : marks) {
+      raised = raised.raiseMark(mark.shard(), mark.mark());
+    }
+    return raised;
   }
 
   /** Returns a shard that shows that these marks and {@code other} are not of one chain. */

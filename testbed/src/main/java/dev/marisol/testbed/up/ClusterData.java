@@ -37,6 +37,7 @@ public final class ClusterData {
   private final Optional<DataLayout> recordedLayout;
   private final Optional<HostReplicas> recordedShare;
   private final Optional<BackupDirectory.Manifest> backup;
+  private final ChainMarks savedMarks;
   private final ChainMarks marks;
 
   /** The replicas of one host among several. A directory with only the other file has all. */
@@ -54,10 +55,16 @@ public final class ClusterData {
     recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
     recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
     backup = new BackupDirectory(path).findManifest();
-    marks =
+    savedMarks =
         readOwnFile(path.resolve(ChainMarks.FILE_NAME), ChainMarks.class)
             .or(() -> backup.map(manifest -> ChainMarks.fromList(manifest.shards())))
             .orElse(ChainMarks.NONE);
+    ReplicaMarks replicaMarks = ReplicaMarks.forOutputDirectory(path);
+    if (Files.exists(replicaMarks.directory()) && !Files.isDirectory(replicaMarks.directory())) {
+      throw new BadRequestException(
+          replicaMarks.directory() + " must be a directory; move it, or give another --output");
+    }
+    marks = savedMarks.raiseMarks(replicaMarks.readMarks());
   }
 
   /**
@@ -74,6 +81,7 @@ public final class ClusterData {
       ChainMarks discarded = new ClusterData(path).marks;
       // This file would prove that the shards without files have run. The next start writes it.
       Files.deleteIfExists(path.resolve(DataLayout.FILE_NAME));
+      ReplicaMarks.forOutputDirectory(path).deleteFiles();
       JsonFiles.replaceFile(
           path.resolve(ChainMarks.FILE_NAME), discarded.restoreAt(System.currentTimeMillis()));
       return discarded.shards().values().stream().mapToLong(HighWaterMark::bookingCount).sum();
@@ -85,6 +93,11 @@ public final class ClusterData {
     return Files.isDirectory(path.resolve(NodeDisks.DIRECTORY_NAME))
         || Files.exists(path.resolve(LockedDirectory.LOCK_FILE))
         || (Files.isDirectory(path) && PathUtils.isEmptyDirectory(path));
+  }
+
+  /** Returns the marks without those that only the replicas' own files have. */
+  ChainMarks getSavedMarks() {
+    return savedMarks;
   }
 
   ChainMarks getMarks() {

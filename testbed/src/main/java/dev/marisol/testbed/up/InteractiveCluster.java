@@ -34,7 +34,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +46,6 @@ public final class InteractiveCluster {
    * time. It is longer than a conflict needs to fail the start.
    */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(12);
-
-  /** How long a stop waits for the marks. A replica that is paused or starts does not reply. */
-  private static final Duration MARK_TIMEOUT = Duration.ofSeconds(2);
 
   private final Scenario scenario;
   private final ControlSet controls;
@@ -89,11 +85,11 @@ public final class InteractiveCluster {
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
-        MarkFile markFile = new MarkFile(data.getMarks(), group, out);
+        MarkFile markFile = new MarkFile(data, group, out);
         cluster.setMarkRecorder(markFile);
         RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
         Thread shutdownHook =
-            new Thread(() -> stopOnSignal(group, cluster, directory, markFile), "stop-cluster");
+            new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         group.replaceShutdownHook(shutdownHook);
         try {
           startCluster(directory, data, markFile, layout, ports, group, cluster, repairs);
@@ -153,7 +149,7 @@ public final class InteractiveCluster {
     new StartCheck(topology, layout, group, data, markFile, otherHosts)
         .requireOwnData(STARTUP_TIMEOUT);
     data.prepareStart(topology, layout.listLocalNodes());
-    group.getLoop().execute(markFile::startSaving);
+    markFile.startSaving();
     group.getLoop().execute(repairs::resumeLearners);
     out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     group.runOnLoop(
@@ -267,12 +263,7 @@ public final class InteractiveCluster {
   }
 
   /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
-  private void stopOnSignal(
-      ProcessGroup group, ProcessCluster cluster, ClusterDirectory directory, MarkFile markFile) {
-    Futures.getCompleted()
-        .thenComposeAsync(unused -> cluster.collectFinalMarks(), group.getLoop()::execute)
-        .completeOnTimeout(null, MARK_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
+  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory, MarkFile markFile) {
     try {
       group.killProcesses();
       markFile.saveMarks();

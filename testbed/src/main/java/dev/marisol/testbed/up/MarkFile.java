@@ -2,16 +2,22 @@ package dev.marisol.testbed.up;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.node.process.ReplicaMarkFile.ShardMark;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.testbed.cluster.MarkRecorder;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.function.IORunnable;
 
 /**
- * Keeps the {@link ChainMarks} of a host that is up current, in memory and in its directory. Only
- * the event loop of the group changes them.
+ * Keeps the {@link ChainMarks} of a host that is up current, in memory and in its directory. It
+ * collects them from the {@link ReplicaMarks}, which are exact but not synced, and from other
+ * hosts. Thread-safe.
  *
  * <p>While the host serves, only what running replicas report raises a mark. So one host's wrong
  * file cannot stop the shards of the others.
@@ -21,20 +27,25 @@ final class MarkFile implements MarkRecorder {
 
   private final ProcessGroup group;
   private final PrintWriter out;
-  private volatile ChainMarks marks;
-  private ChainMarks observedMarks;
-  private ChainMarks savedMarks;
-  private boolean hasFailedSave;
+  private final ReplicaMarks replicaMarks;
 
-  MarkFile(ChainMarks storedMarks, ProcessGroup group, PrintWriter out) {
+  /** Guards {@link #savedMarks}, so that no reader of the marks waits for a sync. */
+  private final Object saveLock = new Object();
+
+  private volatile ChainMarks marks;
+  private volatile ChainMarks observedMarks;
+  private ChainMarks savedMarks;
+  private volatile boolean hasFailed;
+
+  MarkFile(ClusterData data, ProcessGroup group, PrintWriter out) {
     this.group = group;
     this.out = out;
-    marks = storedMarks;
-    savedMarks = storedMarks;
-    observedMarks = storedMarks.withoutShards();
+    replicaMarks = ReplicaMarks.forOutputDirectory(group.getDirectory().getPath().toAbsolutePath());
+    marks = data.getMarks();
+    savedMarks = data.getSavedMarks();
+    observedMarks = marks.withoutShards();
   }
 
-  /** Thread-safe. */
   ChainMarks getMarks() {
     return marks;
   }
@@ -44,53 +55,97 @@ final class MarkFile implements MarkRecorder {
     return observedMarks;
   }
 
+  /** Reads the replicas' files first, since one that was just killed may have raised the mark. */
   @Override
-  public HighWaterMark getMark(int shard) {
+  public HighWaterMark readMark(int shard) {
+    tryFileTask(this::collectReplicaMarks);
     return marks.getMark(shard);
   }
 
   @Override
-  public void recordMark(int shard, HighWaterMark mark) {
-    marks = marks.raiseMark(shard, mark);
-    observedMarks = observedMarks.raiseMark(shard, mark);
+  public Path getMarkPath(String replicaName, int generation) {
+    return replicaMarks.getPath(replicaName, generation);
   }
 
   /** Takes every mark that another host knows of, before this one starts its replicas. */
-  void adoptMarks(ChainMarks other) {
-    marks = marks.mergeWith(other);
+  synchronized void adoptMarks(ChainMarks other) {
+    ChainMarks merged = marks.mergeWith(other);
+    if (merged.restoredAtMillis() != marks.restoredAtMillis()) {
+      tryFileTask(replicaMarks::deleteFiles);
+    }
+    marks = merged;
     observedMarks = observedMarks.mergeWith(marks.withoutShards());
   }
 
   /** Takes what the replicas of another host have observed, and any later restore. */
-  void receiveReport(HostMessage.Report report) {
+  synchronized void receiveReport(HostMessage.Report report) {
     if (marks.findContradiction(report.marks()).isEmpty()) {
       adoptMarks(report.observedMarks());
     }
   }
 
-  /** Saves the marks from now on, whenever they have changed. */
+  /**
+   * Saves the marks now, and from now on whenever they have changed. It must precede the start of
+   * any replica, so that the replicas' files then hold only what this start has observed. Blocks.
+   */
   void startSaving() {
-    group
-        .getLoop()
-        .schedule(SAVE_INTERVAL_NANOS, () -> group.runBlocking(this::saveMarks, this::startSaving));
+    tryFileTask(
+        () -> {
+          writeMarks();
+          replicaMarks.deleteFiles();
+          Files.createDirectories(replicaMarks.directory());
+        });
+    group.getLoop().execute(this::scheduleSave);
   }
 
-  /** A failure is printed once and ends nothing, since the file only repeats what replicas hold. */
-  synchronized void saveMarks() {
-    ChainMarks latest = marks;
-    if (latest.equals(savedMarks)) {
-      return;
+  /** Blocks. */
+  void saveMarks() {
+    hasFailed =
+        !tryFileTask(
+            () -> {
+              collectReplicaMarks();
+              writeMarks();
+              if (!Files.isDirectory(replicaMarks.directory())) {
+                Files.createDirectory(replicaMarks.directory());
+              }
+            });
+  }
+
+  private void scheduleSave() {
+    group
+        .getLoop()
+        .schedule(
+            SAVE_INTERVAL_NANOS, () -> group.runBlocking(this::saveMarks, this::scheduleSave));
+  }
+
+  private synchronized void collectReplicaMarks() throws IOException {
+    List<ShardMark> reported = replicaMarks.readMarks();
+    marks = marks.raiseMarks(reported);
+    observedMarks = observedMarks.raiseMarks(reported);
+  }
+
+  private void writeMarks() throws IOException {
+    synchronized (saveLock) {
+      ChainMarks latest = marks;
+      if (!latest.equals(savedMarks)) {
+        JsonFiles.replaceFile(group.getDirectory().getPath().resolve(ChainMarks.FILE_NAME), latest);
+        savedMarks = latest;
+      }
     }
+  }
+
+  /** A failure is printed once and ends nothing, since the files only repeat what replicas hold. */
+  private boolean tryFileTask(IORunnable task) {
     try {
       group.getDirectory().requireAtPath();
-      JsonFiles.replaceFile(group.getDirectory().getPath().resolve(ChainMarks.FILE_NAME), latest);
-      savedMarks = latest;
-      hasFailedSave = false;
+      task.run();
+      return true;
     } catch (IOException failure) {
-      if (!hasFailedSave) {
+      if (!hasFailed) {
         out.printf("cannot update %s, and will try again: %s%n", ChainMarks.FILE_NAME, failure);
       }
-      hasFailedSave = true;
+      hasFailed = true;
+      return false;
     }
   }
 }

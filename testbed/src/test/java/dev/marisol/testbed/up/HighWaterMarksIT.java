@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Directories that look healthy to their replicas, but are not the chain's latest. */
 @Timeout(180)
@@ -112,6 +116,32 @@ class HighWaterMarksIT {
     assertThat(up.waitForExit()).isZero();
 
     assertThat(readMarkedCount("chain")).isGreaterThanOrEqualTo(acknowledgedCount);
+  }
+
+  /** Ctrl-C in a terminal signals the nodes too. The old directories lack only one booking. */
+  @ParameterizedTest
+  @CsvSource({"KILL, 1", "KILL, 3", "INT, 3"})
+  void directoriesThatLackOnlyTheLastBookingAreRefusedAfterACrash(String signal, int replicaCount)
+      throws Exception {
+    MarisolProcess up = startServing("chain", replicaCount);
+    BookingClient riders = new BookingClient(root.resolve("chain"));
+    String processIds =
+        Stream.concat(up.getHandle().descendants(), Stream.of(up.getHandle()))
+            .map(process -> Long.toString(process.pid()))
+            .collect(Collectors.joining(" "));
+    riders.bookSeats(0, 5);
+    replaceDirectory("chain/data", "old");
+    // A shell that waits for its input sends the signal within a millisecond of the reply.
+    Process shell =
+        new ProcessBuilder("sh", "-c", "read line; kill -s %s %s".formatted(signal, processIds))
+            .start();
+    riders.bookSeats(5, 6);
+    shell.getOutputStream().close();
+    up.waitForExit();
+
+    replaceDirectory("old", "chain/data");
+    assertRefused(
+        startUp("chain", replicaCount), 3, "has 5 bookings, and the high-water mark is 6");
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.marisol.services.store.disk;
 
 import dev.marisol.runtime.Storage;
-import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.ledger.SavedBooking;
@@ -170,13 +168,11 @@ public final class DataDirectory {
   }
 
   /**
-   * Applies the request that was committed at {@code logIndex}. A copy of {@code bookings.log} that
-   * begins after this call has the booking.
+   * Writes the ledger's new bookings without a sync. A copy of {@code bookings.log} that begins
+   * after this call has them.
    */
-  public BookingResult bookSeat(long logIndex, BookSeat request) {
-    BookingResult result = ledger.bookSeat(logIndex, request);
+  public void flushBookings() {
     ledgerFile.flushBookings();
-    return result;
   }
 
   /**

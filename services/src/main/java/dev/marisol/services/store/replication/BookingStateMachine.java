@@ -22,10 +22,15 @@ final class BookingStateMachine implements StateMachine {
   private final DataDirectory directory;
   private final LongSupplier termIds;
   private final Consumer<Replacement> onReplacement;
+  private final Runnable beforeSnapshot;
   private @Nullable IllegalStateException failure;
 
   BookingStateMachine(
-      DataDirectory directory, LongSupplier termIds, Consumer<Replacement> onReplacement) {
+      DataDirectory directory,
+      LongSupplier termIds,
+      Consumer<Replacement> onReplacement,
+      Runnable beforeSnapshot) {
+    this.beforeSnapshot = beforeSnapshot;
     this.onReplacement = onReplacement;
     this.termIds = termIds;
     this.directory = directory;
@@ -47,7 +52,7 @@ final class BookingStateMachine implements StateMachine {
     if (operation instanceof BookSeat request
         && commitIndex > directory.getLedger().getLastLogIndex()) {
       try {
-        return directory.bookSeat(commitIndex, request);
+        return directory.getLedger().bookSeat(commitIndex, request);
       } catch (RuntimeException | Error cause) {
         failure = new IllegalStateException("cannot apply log index " + commitIndex, cause);
         throw failure;
@@ -60,6 +65,7 @@ final class BookingStateMachine implements StateMachine {
   @Override
   public void takeSnapshot(long commitIndex, Consumer<Object> snapshotChunkConsumer) {
     throwIfFailed();
+    beforeSnapshot.run();
     snapshotChunkConsumer.accept(NO_OPERATION);
   }
 

@@ -26,7 +26,9 @@ public enum DirectoryConflict {
 
   /** Only a leader has this and the next conflict, which concern its whole shard. */
   BEHIND_MARK(7, "lack bookings that the chain has had"),
-  CONTRADICTS_MARK(8, "are new, or from another chain, or from a copy that ran by itself");
+  CONTRADICTS_MARK(8, "are new, or from another chain, or from a copy that ran by itself"),
+  /** The shard serves, so the marks of this replica's host contradict those of another. */
+  OTHER_MARK(9, "lacks bookings of the high-water mark on that replica's host");
 
   private final int code;
   private final String cause;
@@ -70,6 +72,13 @@ public enum DirectoryConflict {
               + " %s. Stop the chain, move them away, and put back the shard's own. To serve them as"
               + " they are and sell the missing seats again, run marisol restore DIR")
           .formatted(topology.getShard(nodeIndex), name, cause);
+    }
+    if (this == OTHER_MARK) {
+      return ("%s replicates but will not lead: its shard serves, and %s. If that host's directory"
+              + " was of a copy that ran by itself, stop it, delete DIR/high-water-marks.json and"
+              + " DIR/high-water-marks there, and start it again before any other. Otherwise the"
+              + " shard runs on old directories: stop the chain, and put back its own")
+          .formatted(name, cause);
     }
     if (this == UNWRITABLE) {
       return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"

@@ -276,14 +276,18 @@ final class Followers {
                 });
   }
 
-  /** Sends every follower all the entries that {@code appends} adds in one request. */
-  void sendAsOneRequest(Runnable appends) {
+  /** Sends each follower all the entries that {@code appends} adds in one request. */
+  void sendAsOneRequest(Runnable appends, boolean includesStandbys) {
     endHold();
     isBatching = true;
     appends.run();
     isBatching = false;
     if (isLeading()) {
-      followers.keySet().forEach(this::sendNewEntries);
+      for (Follower follower : followers.values()) {
+        if (includesStandbys || isActive(follower)) {
+          sendNewEntries(follower.member);
+        }
+      }
     }
   }
 

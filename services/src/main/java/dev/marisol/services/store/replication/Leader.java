@@ -3,12 +3,23 @@ package dev.marisol.services.store.replication;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** A replica that leads its shard. Calls and callbacks run on the replication loop. */
 public interface Leader {
   /** The most bookings that a caller may have in progress. */
   int MAX_PENDING_BOOKINGS = 4096;
+
+  /** A request, and the receiver of its result. */
+  interface Booking {
+    BookSeat getRequest();
+
+    /**
+     * Receives a {@link BookingResult}, {@link NotLeader} if nothing was appended, or {@link
+     * Refusal#OUTCOME_UNKNOWN}.
+     */
+    void onResult(Message result);
+  }
 
   /**
    * Returns the committed bookings, which any thread may read. It has those of earlier terms, and
@@ -16,11 +27,8 @@ public interface Leader {
    */
   BookingLedger getLedger();
 
-  /**
-   * Replicates {@code request}. The result is a {@link BookingResult}, {@link NotLeader} if nothing
-   * was appended, or {@link Refusal#OUTCOME_UNKNOWN}.
-   */
-  void bookSeat(BookSeat request, Consumer<Message> onResult);
+  /** Replicates {@code bookings}, of which there is at least one, with one sync on each replica. */
+  void bookSeats(List<? extends Booking> bookings);
 
   /** Commits an empty entry, and runs {@code onFinished} whatever the outcome. */
   void commitProbe(Runnable onFinished);

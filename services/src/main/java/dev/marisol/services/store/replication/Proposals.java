@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
   private static final int SYNC_TO_PAUSE_RATIO = 32;
 
-  private record Proposal(Object operation, Consumer<Object> onResult) {}
+  /** {@code onResult} gets the operation's result, {@link NotLeader} or an unknown outcome. */
+  record Proposal(Object operation, Consumer<Object> onResult) {}
 
   private final RaftNodeImpl node;
   private final ReplicaContext context;
   private final RaftStoreAdapter store;
   private final Followers followers;
   private final LeadershipTransfer transfer;
+  private final CommitResults results;
   private final Executor sessionExecutor;
   private final List<Proposal> heldProposals = new ArrayList<>();
   private @Nullable Timer batchTimer;
@@ -35,7 +37,9 @@ final class Proposals {
       RaftStoreAdapter store,
       Followers followers,
       LeadershipTransfer transfer,
+      CommitResults results,
       Executor sessionExecutor) {
+    this.results = results;
     this.node = node;
     this.context = context;
     this.store = store;
@@ -44,17 +48,23 @@ final class Proposals {
     this.sessionExecutor = sessionExecutor;
   }
 
-  /** {@code onResult} gets the operation's result, {@link NotLeader} or an unknown outcome. */
   void proposeOperation(Object operation, Consumer<Object> onResult) {
-    Proposal proposal = new Proposal(operation, onResult);
+    proposeBatch(List.of(new Proposal(operation, onResult)));
+  }
+
+  /** Appends {@code batch} with one sync, and one request to each follower. */
+  void proposeBatch(List<Proposal> batch) {
     if (!heldProposals.isEmpty()) {
-      heldProposals.add(proposal);
+      heldProposals.addAll(batch);
     } else if (transfer.isInProgress() || context.countTicks(store.getLastSyncNanos()) > 0) {
-      heldProposals.add(proposal);
+      heldProposals.addAll(batch);
       scheduleBatch(store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO);
-    } else {
-      appendProposal(proposal);
+    } else if (batch.size() == 1) {
+      appendProposal(batch.get(0));
       followers.onEntryAppended();
+    } else {
+      followers.sendAsOneRequest(
+          () -> batch.forEach(this::appendProposal), /* includesStandbys= */ false);
     }
   }
 
@@ -90,7 +100,8 @@ final class Proposals {
     } else if (!heldProposals.isEmpty()) {
       List<Proposal> batch = List.copyOf(heldProposals);
       heldProposals.clear();
-      followers.sendAsOneRequest(() -> batch.forEach(this::appendProposal));
+      followers.sendAsOneRequest(
+          () -> batch.forEach(this::appendProposal), /* includesStandbys= */ true);
     }
   }
 
@@ -98,9 +109,12 @@ final class Proposals {
   private void appendProposal(Proposal proposal) {
     node.replicate(proposal.operation())
         .whenComplete(
-            (result, failure) ->
-                proposal
-                    .onResult()
-                    .accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
+            (result, failure) -> {
+              if (failure == null) {
+                results.addCallback(() -> proposal.onResult().accept(result.getResult()));
+              } else {
+                proposal.onResult().accept(Refusal.OUTCOME_UNKNOWN);
+              }
+            });
   }
 }

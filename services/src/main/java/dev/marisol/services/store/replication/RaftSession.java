@@ -2,7 +2,6 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.store.disk.DataDirectory;
@@ -12,6 +11,7 @@ import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.replication.Proposals.Proposal;
 import dev.marisol.services.store.replication.ReplicationMessage.AdmitLearner;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
@@ -30,6 +30,8 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One run of Raft, from the opening of the start-up gate until a write fails. */
@@ -57,6 +59,7 @@ final class RaftSession implements Leader {
   private final Followers followers;
   private final LeadershipTransfer transfer;
   private final MessageRouter router;
+  private final CommitResults results;
   private final Proposals proposals;
   private final Replacements replacements;
   private ReplicaStatus status = ReplicaStatus.withoutLeader(0);
@@ -73,6 +76,7 @@ final class RaftSession implements Leader {
       StartupGate gate,
       StartupGate.Bounds bounds,
       Consumer<ReplicaStatus> onStatus,
+      Runnable onLedgerFlushed,
       Runnable onFailure) {
     this.context = context;
     this.directory = directory;
@@ -82,7 +86,11 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop(), this::recordTruncation);
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    stateMachine = new BookingStateMachine(directory, this::createTermId, this::applyReplacement);
+    results = new CommitResults(directory, onLedgerFlushed);
+    // The results need not wait for the syncs of a snapshot.
+    stateMachine =
+        new BookingStateMachine(
+            directory, this::createTermId, this::applyReplacement, results::publishResults);
     node =
         RaftNodeFactory.createNode(
             restoredState,
@@ -101,7 +109,8 @@ final class RaftSession implements Leader {
     followers = new Followers(node, context, calls, snapshotTransfer);
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
     proposals =
-        new Proposals(node, context, store, followers, transfer, task -> runStep(task::run));
+        new Proposals(
+            node, context, store, followers, transfer, results, task -> runStep(task::run));
     replacements = new Replacements(context, directory, followers, transfer, proposals);
     router =
         new MessageRouter(
@@ -263,13 +272,17 @@ final class RaftSession implements Leader {
   }
 
   @Override
-  public void bookSeat(BookSeat request, Consumer<Message> onResult) {
-    proposeOperation(request, result -> onResult.accept((Message) result));
+  public void bookSeats(List<? extends Booking> bookings) {
+    List<Proposal> batch = new ArrayList<>(bookings.size());
+    for (Booking booking : bookings) {
+      batch.add(new Proposal(booking.getRequest(), result -> booking.onResult((Message) result)));
+    }
+    proposeBatch(batch);
   }
 
   @Override
   public void commitProbe(Runnable onFinished) {
-    proposeOperation(LogEntryFormat.Marker.EMPTY, result -> onFinished.run());
+    proposeBatch(List.of(new Proposal(LogEntryFormat.Marker.EMPTY, result -> onFinished.run())));
   }
 
   @Override
@@ -306,11 +319,11 @@ final class RaftSession implements Leader {
     context.loop().schedule(0, () -> runStep(this::flushLog));
   }
 
-  private void proposeOperation(Object operation, Consumer<Object> onResult) {
+  private void proposeBatch(List<Proposal> batch) {
     if (status.leader() == null) {
-      onResult.accept(new NotLeader(status.leaderReplica()));
+      batch.forEach(proposal -> proposal.onResult().accept(new NotLeader(status.leaderReplica())));
     } else {
-      runStep(() -> proposals.proposeOperation(operation, onResult));
+      runStep(() -> proposals.proposeBatch(batch));
     }
   }
 
@@ -358,6 +371,7 @@ final class RaftSession implements Leader {
     }
     stateMachine.throwIfFailed();
     directory.getLog().recordCommit(node.state().commitIndex());
+    results.publishResults();
     publishStatus();
   }
 

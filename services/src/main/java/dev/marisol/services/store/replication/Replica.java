@@ -62,6 +62,7 @@ public final class Replica {
   private @Nullable StartupGate gate;
   private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
+  private volatile Consumer<DataDirectory> ledgerListener = unused -> {};
 
   /**
    * Loads the data directory.
@@ -116,6 +117,14 @@ public final class Replica {
     lastHealthyNanos = context.loop().nanoTime();
     createGateOrLearner();
     onTick();
+  }
+
+  /**
+   * Sets what runs on the replication loop after each step of a replica that has caught up, before
+   * the bookings of that step are acknowledged. Thread-safe.
+   */
+  public void setLedgerListener(Consumer<DataDirectory> listener) {
+    ledgerListener = listener;
   }
 
   /** Returns the index of this replica in its shard. Thread-safe. */
@@ -415,6 +424,11 @@ public final class Replica {
             openGate,
             bounds,
             statusListener,
+            () -> {
+              if (session != null && session.isRecovered()) {
+                ledgerListener.accept(directory);
+              }
+            },
             () -> {
               session = null;
               reloadDirectory();

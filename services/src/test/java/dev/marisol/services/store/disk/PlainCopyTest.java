@@ -107,7 +107,8 @@ class PlainCopyTest {
           new DefaultLogEntryOrBuilder().setIndex(index).setTerm(1).setOperation(request).build());
       log.recordCommit(index);
       log.sync();
-      directory.bookSeat(index, request);
+      directory.getLedger().bookSeat(index, request);
+      directory.flushBookings();
     }
   }
 

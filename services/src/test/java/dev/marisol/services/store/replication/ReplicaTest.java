@@ -45,8 +45,9 @@ class ReplicaTest {
         .loop()
         .execute(
             () -> {
-              leader.bookSeat(new BookSeat(0, "invalid", 1, INVENTORY.seats()), results::add);
-              leader.bookSeat(new BookSeat(0, "valid", 2, 0), results::add);
+              TestBooking.bookSeat(
+                  leader, new BookSeat(0, "invalid", 1, INVENTORY.seats()), results::add);
+              TestBooking.bookSeat(leader, new BookSeat(0, "valid", 2, 0), results::add);
             });
 
     assertThatThrownBy(() -> world.runFor(SECONDS.toNanos(1)))

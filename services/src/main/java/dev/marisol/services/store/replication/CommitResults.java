@@ -1,0 +1,35 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.store.disk.DataDirectory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds the results of the entries that one step applies, until their bookings are in {@code
+ * bookings.log} and in the high-water mark. Each of those then takes one write per batch.
+ */
+final class CommitResults {
+  private final DataDirectory directory;
+  private final Runnable markWriter;
+  private final List<Runnable> callbacks = new ArrayList<>();
+
+  CommitResults(DataDirectory directory, Runnable markWriter) {
+    this.directory = directory;
+    this.markWriter = markWriter;
+  }
+
+  /** Runs {@code callback} in the next {@link #publishResults}. */
+  void addCallback(Runnable callback) {
+    callbacks.add(callback);
+  }
+
+  void publishResults() {
+    directory.flushBookings();
+    markWriter.run();
+    if (!callbacks.isEmpty()) {
+      List<Runnable> batch = List.copyOf(callbacks);
+      callbacks.clear();
+      batch.forEach(Runnable::run);
+    }
+  }
+}
