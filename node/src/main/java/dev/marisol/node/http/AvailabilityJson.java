@@ -137,15 +137,9 @@ final class AvailabilityJson {
 
   private void writeNumber(byte[] prefix, long value) {
     writeText(prefix);
-    int lastIndex = outputLength;
-    for (long rest = value; rest >= 10; rest /= 10) {
-      lastIndex++;
-    }
-    long rest = value;
-    for (int index = lastIndex; index >= outputLength; index--, rest /= 10) {
-      output[index] = (byte) ('0' + rest % 10);
-    }
-    outputLength = lastIndex + 1;
+    int digitCount = Digits.countDigits(value);
+    Digits.writeDigits(output, outputLength, digitCount, value);
+    outputLength += digitCount;
   }
 
   private void writeText(byte[] text) {

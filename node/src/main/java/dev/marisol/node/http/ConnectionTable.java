@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the number of a server's connections, and the memory that they hold for slow clients. It
@@ -19,8 +20,14 @@ final class ConnectionTable {
   private final long maxBufferedBytes;
   private final Set<ServerConnection> connections = new HashSet<>();
 
-  /** The connections with no executing request, in the order in which they became idle. */
-  private final Set<ServerConnection> idleConnections = new LinkedHashSet<>();
+  /**
+   * The connections with no executing request, in the order in which they became idle. Every
+   * HTTP/1.1 request leaves and enters the list, so its links are in the connections.
+   */
+  private @Nullable ServerConnection oldestIdle;
+
+  private @Nullable ServerConnection newestIdle;
+  private int idleCount;
 
   /** The connections whose client has closed its output, and has probably left. */
   private final Set<ServerConnection> halfClosedConnections = new LinkedHashSet<>();
@@ -35,32 +42,49 @@ final class ConnectionTable {
   /** Returns false if the table is full and every connection has an executing request. */
   boolean tryAdd(ServerConnection connection) {
     if (connections.size() == maxConnections) {
-      Set<ServerConnection> candidates =
-          halfClosedConnections.isEmpty() ? idleConnections : halfClosedConnections;
-      if (candidates.isEmpty()) {
+      ServerConnection candidate =
+          halfClosedConnections.isEmpty() ? oldestIdle : halfClosedConnections.iterator().next();
+      if (candidate == null) {
         return false;
       }
-      evictConnection(candidates.iterator().next());
+      evictConnection(candidate);
     }
     connections.add(connection);
-    idleConnections.add(connection);
+    markIdle(connection);
     return true;
   }
 
-  /** Returns whether connections that cannot be evicted have begun to fill the reserve. */
-  boolean isReserveInUse() {
-    int busyCount = connections.size() - idleConnections.size() - halfClosedConnections.size();
-    return busyCount > maxConnections - maxConnections / RESERVE_DIVISOR;
+  /** Returns whether one more connection that cannot be evicted would use the reserve. */
+  boolean isFullOfRequests() {
+    int busyCount = connections.size() - idleCount - halfClosedConnections.size();
+    return busyCount >= maxConnections - maxConnections / RESERVE_DIVISOR;
   }
 
   void remove(ServerConnection connection) {
     connections.remove(connection);
     halfClosedConnections.remove(connection);
-    idleConnections.remove(connection);
+    markBusy(connection);
   }
 
   void markBusy(ServerConnection connection) {
-    idleConnections.remove(connection);
+    if (!isIdle(connection)) {
+      return;
+    }
+    ServerConnection previous = connection.previousIdle;
+    ServerConnection next = connection.nextIdle;
+    if (previous == null) {
+      oldestIdle = next;
+    } else {
+      previous.nextIdle = next;
+    }
+    if (next == null) {
+      newestIdle = previous;
+    } else {
+      next.previousIdle = previous;
+    }
+    connection.previousIdle = null;
+    connection.nextIdle = null;
+    idleCount--;
   }
 
   void markHalfClosed(ServerConnection connection) {
@@ -68,7 +92,21 @@ final class ConnectionTable {
   }
 
   void markIdle(ServerConnection connection) {
-    idleConnections.add(connection);
+    if (isIdle(connection)) {
+      return;
+    }
+    connection.previousIdle = newestIdle;
+    if (newestIdle == null) {
+      oldestIdle = connection;
+    } else {
+      newestIdle.nextIdle = connection;
+    }
+    newestIdle = connection;
+    idleCount++;
+  }
+
+  private boolean isIdle(ServerConnection connection) {
+    return connection.previousIdle != null || connection.equals(oldestIdle);
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.Map;
  * A header of an HTTP/2 request. Of its name, only the length and the meaning are kept.
  *
  * @param isHuffmanCoded whether {@code value} has yet to be decoded, which only a path may be
- * @param hasValidValue false if {@code value} is decoded and fails {@link #isValidValue}
+ * @param hasValidValue false if {@code value} fails {@link #isValidValue}. A path may be unchecked
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record HeaderField(

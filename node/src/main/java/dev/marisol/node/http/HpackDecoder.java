@@ -71,25 +71,20 @@ final class HpackDecoder {
       throw connectionError(COMPRESSION_ERROR, "a table size update must precede every field");
     }
     int nameIndex = readInteger(4);
-    return nameIndex == PATH_INDEX && isShortHuffmanString()
-        ? readCodedPath()
-        : readLiteral(nameIndex);
+    return nameIndex == PATH_INDEX && isShortString() ? readPath() : readLiteral(nameIndex);
   }
 
-  private boolean isShortHuffmanString() {
-    return position < blockLength && block[position] < -1;
+  private boolean isShortString() {
+    return position < blockLength && (block[position] & 0x7f) != 0x7f;
   }
 
-  /** Decoding the path would be half of the cost of a refusal. */
-  private HeaderField readCodedPath() throws Http2Exception {
+  /** Decoding and validating the path would be half of the cost of a refusal. */
+  private HeaderField readPath() throws Http2Exception {
+    boolean isHuffmanCoded = block[position] < 0;
     int length = skipString();
     byte[] code = Arrays.copyOfRange(block, position - length, position);
     return new HeaderField(
-        HeaderField.Name.PATH,
-        ":path".length(),
-        code,
-        /* isHuffmanCoded= */ true,
-        /* hasValidValue= */ true);
+        HeaderField.Name.PATH, ":path".length(), code, isHuffmanCoded, /* hasValidValue= */ true);
   }
 
   /** Advances to the end of a string, and returns its encoded length. */

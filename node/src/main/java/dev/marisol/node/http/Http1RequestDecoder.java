@@ -31,20 +31,27 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
   }
 
   private final PlainGetParser parser;
-  private boolean mayBePreface = true;
+  private boolean mayBePreface;
   private boolean isBetweenRequests = true;
 
   /** The memory of the decoded part of an incomplete request. */
   private long decodedBytes;
 
-  Http1RequestDecoder(PlainGetParser parser) {
+  /** {@code mayBePreface} is whether the connection has had no request yet. */
+  Http1RequestDecoder(PlainGetParser parser, boolean mayBePreface) {
     super(CONFIG);
+    this.mayBePreface = mayBePreface;
     this.parser = parser;
   }
 
   /** Returns the memory that an incomplete request holds. */
   long countBufferedBytes() {
     return decodedBytes + PartialInput.countHeldBytes(internalBuffer());
+  }
+
+  /** Returns whether the next byte of the connection begins a request. */
+  boolean isIdle() {
+    return isBetweenRequests && !hasUndecodedInput();
   }
 
   boolean hasUndecodedInput() {

@@ -38,12 +38,17 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   /** The scheme and authority, which a request target may include (RFC 9112, section 3.2.2). */
   private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?]*");
 
+  static final String HANDLER_NAME = "http1";
+
   private static final int LINE_END_BYTES = 2;
+
+  /** Holds the place of an executing {@link PlainRead}. */
+  private static final Exchange PLAIN_READ = new Exchange(() -> {}, 0);
 
   private final NettyEventLoop loop;
   private final Channel channel;
   private final ServerConnection connection;
-  private final Http1RequestDecoder decoder;
+  private final PlainGetParser parser;
   private final RequestDispatcher dispatcher;
   private final long requestTimeoutNanos;
   private final WriteBatcher batcher;
@@ -51,7 +56,10 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   private final Supplier<Http2ServerSession> http2Factory;
 
   /** The first element is executing. */
-  private final Queue<Exchange> exchanges = new ArrayDeque<>();
+  private final Queue<Exchange> exchanges = new ArrayDeque<>(1);
+
+  /** Null while the connection has had only plain reads. */
+  private @Nullable Http1RequestDecoder decoder;
 
   private @Nullable HttpRequest head;
   private byte[] body = Request.NO_BODY;
@@ -79,7 +87,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
       NettyEventLoop loop,
       Channel channel,
       ServerConnection connection,
-      Http1RequestDecoder decoder,
+      PlainGetParser parser,
       RequestDispatcher dispatcher,
       long requestTimeoutNanos,
       WriteBatcher batcher,
@@ -88,7 +96,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     this.loop = loop;
     this.channel = channel;
     this.connection = connection;
-    this.decoder = decoder;
+    this.parser = parser;
     this.dispatcher = dispatcher;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.batcher = batcher;
@@ -101,12 +109,43 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   @Override
   public long countBufferedBytes() {
-    return queuedBytes + decoder.countBufferedBytes();
+    return queuedBytes + (decoder == null ? 0 : decoder.countBufferedBytes());
   }
 
   @Override
   public void close() {
     Sockets.close(channel);
+  }
+
+  @Override
+  public boolean tryHandleInput(ByteBuf input) {
+    PlainRead read =
+        exchanges.isEmpty()
+                && !inputRejected
+                && (decoder == null || decoder.isIdle())
+                && !dispatcher.isAtConnectionLimit()
+            ? parser.findPlainRead(input, dispatcher.getReadHandler())
+            : null;
+    if (read == null) {
+      if (decoder == null) {
+        decoder = new Http1RequestDecoder(parser, /* mayBePreface= */ previousAgeNanos < 0);
+        channel.pipeline().addBefore(HANDLER_NAME, "decoder", decoder);
+      }
+      return false;
+    }
+    exchanges.add(PLAIN_READ);
+    long arrivalNanos = connection.estimateStartNanos(read, /* isLast= */ true);
+    dispatcher.dispatchRead(
+        read, recordStart(arrivalNanos, read.timeoutMillis() != PlainRead.ABSENT), 0);
+    return true;
+  }
+
+  @Override
+  public void sendReadResponse(int unusedStreamId, Response response) {
+    writeResponse(response, /* isHead= */ false, /* keepAlive= */ true);
+    if (channel.isOpen()) {
+      endExchange();
+    }
   }
 
   @Override
@@ -218,7 +257,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     // The HTTP/2 session parses its output batches as frames.
     batcher.writeBuffer();
     addHttp2Session(context, http2);
-    http2.dispatchUpgradeRequest(request, !decoder.hasUndecodedInput());
+    http2.dispatchUpgradeRequest(request, isInputDecoded());
     context.pipeline().remove(Http1RequestDecoder.class);
     return true;
   }
@@ -230,20 +269,32 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   private void addRequest(Request request, boolean keepAlive) {
     Consumer<Response> responder = response -> sendResponse(response, request.isHead(), keepAlive);
-    long arrivalNanos = connection.estimateStartNanos(request, !decoder.hasUndecodedInput());
+    long arrivalNanos = connection.estimateStartNanos(request, isInputDecoded());
     addExchange(
         new Exchange(
             () -> dispatchRequest(request, arrivalNanos, responder), request.estimateHeapBytes()));
   }
 
-  /** Only a client's own timeout counts the execution of its earlier pipelined requests. */
+  private boolean isInputDecoded() {
+    return decoder == null || !decoder.hasUndecodedInput();
+  }
+
   private void dispatchRequest(Request request, long arrivalNanos, Consumer<Response> responder) {
+    long startNanos = recordStart(arrivalNanos, request.timeoutMillis() != null);
+    dispatcher.dispatch(request, startNanos, /* isHttp1= */ true, responder);
+  }
+
+  /**
+   * Returns the start of the deadline of the request that executes next. Only a client's own
+   * timeout counts the execution of its earlier pipelined requests.
+   */
+  private long recordStart(long arrivalNanos, boolean hasTimeout) {
     long startNanos =
-        previousAgeNanos < 0 || request.timeoutMillis() != null
+        previousAgeNanos < 0 || hasTimeout
             ? arrivalNanos
             : Math.max(arrivalNanos, idleSinceNanos - previousAgeNanos);
     previousAgeNanos = loop.nanoTime() - startNanos;
-    dispatcher.dispatch(request, startNanos, /* isHttp1= */ true, responder);
+    return startNanos;
   }
 
   private void rejectInput(Response response) {
@@ -267,7 +318,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     updateAutoRead();
   }
 
-  private void sendResponse(Response response, boolean isHead, boolean keepAlive) {
+  private void writeResponse(Response response, boolean isHead, boolean keepAlive) {
     ByteBuf output = batcher.getBuffer();
     if (batchExpiryNanos == Response.NO_EXPIRY) {
       unexpiringByteCount = output.writerIndex();
@@ -275,6 +326,10 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     batchExpiryNanos = Math.min(batchExpiryNanos, response.expiryNanos());
     writer.writeHead(output, response, keepAlive);
     output.writeBytes(isHead ? Request.NO_BODY : response.body());
+  }
+
+  private void sendResponse(Response response, boolean isHead, boolean keepAlive) {
+    writeResponse(response, isHead, keepAlive);
     if (keepAlive && channel.isOpen()) {
       loop.execute(this::endExchange);
     } else if (inputRejected && !hasInputEnded && channel.isOpen()) {
@@ -307,8 +362,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   }
 
   /**
-   * Runs as a task even after an immediate response. Requests pipelined behind that one then queue
-   * and stop the reading, so one connection cannot hold the loop for more than one read.
+   * Runs as a task even after an immediate response, unless the request was all of its input.
+   * Requests pipelined behind it then queue and stop the reading, so one connection cannot hold the
+   * loop for more than one read.
    */
   private void endExchange() {
     queuedBytes -= exchanges.remove().byteCount();

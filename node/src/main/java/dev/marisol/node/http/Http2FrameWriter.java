@@ -6,7 +6,6 @@ import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
@@ -18,10 +17,12 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Appends HTTP/2 frames to a connection's output batch, with no buffer or promise per frame. */
@@ -33,17 +34,39 @@ final class Http2FrameWriter {
 
   private static final int MAX_CACHED_BLOCKS = 8;
 
+  /** Of the length of a body that fits one frame. */
+  private static final int MAX_LENGTH_DIGITS = 5;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private final WriteBatcher batcher;
 
   /** Blocks that only refer to table entries, and so stay valid until the table changes. */
   private final List<CachedBlock> cachedBlocks = new ArrayList<>();
 
-  /** The frames of {@link #writeRepeatedResponse}, which are valid for as long as those blocks. */
-  private @Nullable ByteBuffer repeatedFrames;
+  /** The header block of all responses with one status and the same headers. */
+  private static final class CachedBlock {
+    final Response example;
+    final byte[] bytes;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record CachedBlock(
-      HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] bytes) {}
+    /**
+     * A HEADERS frame with this block and the name of {@code Content-Length}, and room for that
+     * value and for the header of a DATA frame.
+     */
+    final byte[] prefix;
+
+    CachedBlock(Response example, byte[] bytes) {
+      this.example = example;
+      this.bytes = bytes;
+      int nameBytes = Short.BYTES + 1;
+      prefix = new byte[2 * FRAME_HEADER_LENGTH + bytes.length + nameBytes + MAX_LENGTH_DIGITS];
+      ByteBuffer.wrap(prefix)
+          .position(FRAME_HEADER_LENGTH)
+          .put(bytes)
+          .putShort((short) CONTENT_LENGTH_PREFIX);
+    }
+  }
 
   /** Values that rarely repeat would only evict the others from the dynamic table. */
   private final DefaultHttp2HeadersEncoder headersEncoder =
@@ -75,15 +98,15 @@ final class Http2FrameWriter {
   void writeResponseHeaders(int streamId, Response response, boolean endOfStream) {
     ByteBuf output = beginHeaders(streamId, endOfStream);
     int start = output.writerIndex();
-    byte[] cached = findCachedBlock(response);
+    CachedBlock cached = findCachedBlock(response);
     if (cached != null) {
-      output.writeBytes(cached);
+      output.writeBytes(cached.bytes);
     } else if (encodeHeaders(streamId, createHeaders(response), output)) {
       if (cachedBlocks.size() == MAX_CACHED_BLOCKS) {
         clearCaches();
       }
       byte[] bytes = ByteBufUtil.getBytes(output, start, output.writerIndex() - start);
-      cachedBlocks.add(new CachedBlock(response.status(), response.headers(), bytes));
+      cachedBlocks.add(new CachedBlock(response, bytes));
     }
     String length = Integer.toString(response.body().length);
     output.writeShort(CONTENT_LENGTH_PREFIX).writeByte(length.length());
@@ -91,25 +114,34 @@ final class Http2FrameWriter {
     endHeaders(output, start);
   }
 
-  /** Writes all frames of a short {@code response}, which must be the same in every call. */
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
-  void writeRepeatedResponse(int streamId, Response response) {
-    ByteBuf output = batcher.getBuffer();
+  /** Writes all frames of {@code response}, whose body must fit one frame and not be empty. */
+  void writeWholeResponse(int streamId, Response response) {
     byte[] body = response.body();
-    if (repeatedFrames != null) {
-      byte[] frames = repeatedFrames.array();
-      repeatedFrames.putInt(FRAME_HEADER_LENGTH - Integer.BYTES, streamId);
-      repeatedFrames.putInt(frames.length - body.length - Integer.BYTES, streamId);
-      output.writeBytes(frames);
+    CachedBlock cached = findCachedBlock(response);
+    if (cached == null) {
+      writeResponseHeaders(streamId, response, false);
+      writeData(streamId, body, 0, body.length);
       return;
     }
-    int start = output.writerIndex();
-    writeResponseHeaders(streamId, response, false);
-    writeData(streamId, body, 0, body.length);
-    if (findCachedBlock(response) != null) {
-      repeatedFrames =
-          ByteBuffer.wrap(ByteBufUtil.getBytes(output, start, output.writerIndex() - start));
-    }
+    int digitCount = Digits.countDigits(body.length);
+    int lengthStart = cached.prefix.length - FRAME_HEADER_LENGTH - MAX_LENGTH_DIGITS;
+    int dataStart = lengthStart + digitCount;
+    byte[] prefix = cached.prefix;
+    prefix[lengthStart - 1] = (byte) digitCount;
+    Digits.writeDigits(prefix, lengthStart, digitCount, body.length);
+    int blockLength = dataStart - FRAME_HEADER_LENGTH;
+    setFrameHeader(
+        prefix, 0, blockLength, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, streamId);
+    setFrameHeader(
+        prefix, dataStart, body.length, Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId);
+    batcher.getBuffer().writeBytes(prefix, 0, dataStart + FRAME_HEADER_LENGTH).writeBytes(body);
+  }
+
+  private static void setFrameHeader(
+      byte[] frames, int start, int payloadLength, byte type, int flags, int streamId) {
+    INTS.set(frames, start, payloadLength << Byte.SIZE | type);
+    frames[start + Integer.BYTES] = (byte) flags;
+    INTS.set(frames, start + Integer.BYTES + 1, streamId);
   }
 
   /** Writes {@code length} bytes of {@code body}, and ends the stream with the last of them. */
@@ -175,13 +207,12 @@ final class Http2FrameWriter {
 
   private void clearCaches() {
     cachedBlocks.clear();
-    repeatedFrames = null;
   }
 
-  private byte @Nullable [] findCachedBlock(Response response) {
+  private @Nullable CachedBlock findCachedBlock(Response response) {
     for (CachedBlock block : cachedBlocks) {
-      if (block.status().equals(response.status()) && block.headers().equals(response.headers())) {
-        return block.bytes();
+      if (block.example.hasSameHead(response)) {
+        return block;
       }
     }
     return null;

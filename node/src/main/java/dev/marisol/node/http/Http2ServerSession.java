@@ -58,6 +58,8 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   /** Streams that this end answered or reset early. Their remaining input is not an error. */
   private final IntLinkedOpenHashSet discardedStreamIds = new IntLinkedOpenHashSet(0);
 
+  private final PlainStreams plainStreams = new PlainStreams();
+
   private boolean expectsContinuation;
 
   /** The fragments of an unfinished header block, which Netty's reader holds. */
@@ -160,6 +162,21 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   @Override
+  public void sendReadResponse(int streamId, Response response) {
+    int byteCount = response.body().length;
+    if (channel.isOpen() && streams.canSendAtOnce(byteCount) && plainStreams.remove(streamId)) {
+      streams.recordWholeMessage(streamId, byteCount, response.expiryNanos());
+      writer.writeWholeResponse(streamId, response);
+      return;
+    }
+    restoreExchange(streamId);
+    Exchange exchange = streams.find(streamId);
+    if (exchange != null) {
+      exchange.accept(response);
+    }
+  }
+
+  @Override
   void onPingAck() {
     cancelPingTimer();
   }
@@ -223,13 +240,23 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             PROTOCOL_ERROR, "the first frame must be SETTINGS, got type %d", type);
       }
       isLastFrame = input.readableBytes() == FRAME_HEADER_LENGTH + length;
+      int streamId = input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE;
+      if (type == Http2FrameTypes.RST_STREAM
+          && length == Integer.BYTES
+          && !expectsContinuation
+          && plainStreams.remove(streamId)) {
+        hasCompletedInput = true;
+        input.skipBytes(FRAME_HEADER_LENGTH + length);
+        continue;
+      }
+      restoreExchange(streamId);
       if (type == Http2FrameTypes.HEADERS
           && flags == (Http2Flags.END_HEADERS | Http2Flags.END_STREAM)
           && !expectsContinuation) {
         hasCompletedInput = true;
         input.skipBytes(FRAME_HEADER_LENGTH + length);
         hpack.decodeBlock(input, start + FRAME_HEADER_LENGTH, length, headers);
-        readHeaders(input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE, true);
+        readHeaders(streamId, true);
       } else {
         expectsContinuation =
             (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
@@ -258,7 +285,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       readTrailers(streamId, endOfStream);
       return;
     }
-    if (endOfStream && tryShedRead(streamId)) {
+    if (endOfStream
+        && headers.isValidRequest()
+        && (tryShedRead(streamId) || tryDispatchRead(streamId))) {
       return;
     }
     if (partialRequests.size() + streams.countBlocked() >= HttpLimits.MAX_STALLED_STREAMS) {
@@ -268,7 +297,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           HttpLimits.MAX_STALLED_STREAMS);
     }
     Exchange exchange = openExchange(streamId);
-    if (streams.size() > HttpLimits.MAX_CONCURRENT_STREAMS || isStalled()) {
+    if (countOpenStreams() > HttpLimits.MAX_CONCURRENT_STREAMS || isStalled()) {
       discardInput(streamId);
       streams.close(streamId);
       writer.writeReset(streamId, Http2Error.REFUSED_STREAM);
@@ -350,15 +379,62 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   /** Refuses a read with prebuilt frames and no state for its stream, if the gateway says so. */
   private boolean tryShedRead(int streamId) throws Http2Exception {
     Response refusal = ReplyProblem.LOCAL_SHED_RESPONSE;
-    if (!headers.isValidRequest()
-        || !headers.isAvailabilityRead(streamId)
+    if (!headers.isAvailabilityRead(streamId)
         || !streams.canSendAtOnce(refusal.body().length)
         || !dispatcher.tryShedRead(headers.isRetry())) {
       return false;
     }
     streams.recordWholeStream(streamId, refusal.body().length);
-    writer.writeRepeatedResponse(streamId, refusal);
+    writer.writeWholeResponse(streamId, refusal);
     return true;
+  }
+
+  /** Takes a {@link PlainRead} without an {@link Exchange}, unless a limit may apply to it. */
+  private boolean tryDispatchRead(int streamId) throws Http2Exception {
+    if (countOpenStreams() >= HttpLimits.MAX_CONCURRENT_STREAMS
+        || partialRequests.size() + streams.countBlocked() >= HttpLimits.MAX_STALLED_STREAMS
+        || isStalled()) {
+      return false;
+    }
+    PlainRead read = headers.findPlainRead(dispatcher.getReadHandler());
+    if (read == null) {
+      return false;
+    }
+    streams.recordOpening(streamId);
+    int displacedId = plainStreams.add(streamId);
+    if (displacedId != PlainStreams.NONE) {
+      streams.restore(new Exchange(displacedId));
+    }
+    refusedStreamCount = 0;
+    hasRecentRequest = true;
+    long startNanos = connection.estimateStartNanos(read, isLastFrame);
+    if (connection.isInputDelayed()) {
+      deferRead(read, startNanos, streamId);
+    } else {
+      dispatcher.dispatchRead(read, startNanos, streamId);
+    }
+    return true;
+  }
+
+  /** The rest of the current input may hold the reset of a client that has timed out. */
+  private void deferRead(PlainRead read, long startNanos, int streamId) {
+    loop.execute(
+        () -> {
+          if (plainStreams.contains(streamId) || streams.find(streamId) != null) {
+            dispatcher.dispatchRead(read, startNanos, streamId);
+          }
+        });
+  }
+
+  /** Gives a plain read's stream the state that flow control and other frames need. */
+  private void restoreExchange(int streamId) {
+    if (plainStreams.remove(streamId)) {
+      streams.restore(new Exchange(streamId));
+    }
+  }
+
+  private int countOpenStreams() {
+    return streams.size() + plainStreams.size();
   }
 
   /** Returns whether responses have piled up while flow control has admitted none of them. */
@@ -474,6 +550,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       return;
     }
     long nowNanos = loop.nanoTime();
+    plainStreams.shrinkIfEmpty();
     if (hasRecentRequest) {
       hasRecentRequest = false;
       lastRequestNanos = nowNanos;

@@ -12,10 +12,9 @@ import io.netty.handler.codec.http2.Http2Exception;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of one HTTP/2 connection, and the flow control of what is sent on them. */
@@ -28,8 +27,8 @@ final class Http2Streams<S extends Http2Stream> {
   private final Int2ObjectOpenHashMap<S> streamsById = new Int2ObjectOpenHashMap<>();
   private final ObjectLinkedOpenHashSet<S> blockedStreams = new ObjectLinkedOpenHashSet<>();
 
-  /** The streams that have data with an expiry in the current output batch. */
-  private final List<S> expiringStreams = new ArrayList<>(0);
+  /** The id and then the expiry of each stream with expiring data in the current output batch. */
+  private final LongArrayList expiries = new LongArrayList();
 
   private long earliestExpiryNanos = Response.NO_EXPIRY;
 
@@ -54,6 +53,16 @@ final class Http2Streams<S extends Http2Stream> {
   void open(S stream) {
     lastStreamId = stream.id;
     streamsById.put(stream.id, stream);
+  }
+
+  /** Adds a stream that {@link #recordOpening} has counted. */
+  void restore(S stream) {
+    streamsById.put(stream.id, stream);
+  }
+
+  /** Counts a new stream whose state the caller keeps. */
+  void recordOpening(int streamId) {
+    lastStreamId = streamId;
   }
 
   /** Removes a stream and drops its unsent data. Returns null if it was not open. */
@@ -98,18 +107,25 @@ final class Http2Streams<S extends Http2Stream> {
     }
   }
 
-  /** Returns whether flow control admits a body of {@code byteCount} on a new stream. */
+  /** Returns whether flow control admits {@code byteCount} in one frame of a new stream. */
   boolean canSendAtOnce(int byteCount) {
-    return byteCount <= Math.min(connectionWindow, initialStreamWindow);
+    return byteCount
+        <= Math.min(connectionWindow, Math.min(initialStreamWindow, DEFAULT_MAX_FRAME_SIZE));
   }
 
   /**
    * Accounts for a new stream whose whole message the caller writes at once, without opening it.
    */
   void recordWholeStream(int streamId, int bodyByteCount) {
-    lastStreamId = streamId;
+    recordOpening(streamId);
+    recordWholeMessage(streamId, bodyByteCount, Response.NO_EXPIRY);
+  }
+
+  /** Accounts for a message that the caller writes at once, on a stream that is not open here. */
+  void recordWholeMessage(int streamId, int bodyByteCount, long expiryNanos) {
     connectionWindow -= bodyByteCount;
     sentMessageCount++;
+    recordExpiry(streamId, expiryNanos);
   }
 
   /** Applies {@code SETTINGS_INITIAL_WINDOW_SIZE} to every stream (RFC 9113, section 6.9.2). */
@@ -177,18 +193,18 @@ final class Http2Streams<S extends Http2Stream> {
    */
   void resetExpiredStreams(ByteBuf batch, NanoClock clock) {
     // The process can be paused during a removal too, so the clock is read again after it.
-    while (!expiringStreams.isEmpty() && clock.nanoTime() > earliestExpiryNanos) {
+    while (!expiries.isEmpty() && clock.nanoTime() > earliestExpiryNanos) {
       long nowNanos = clock.nanoTime();
       IntSet expiredIds = new IntLinkedOpenHashSet();
-      earliestExpiryNanos = Response.NO_EXPIRY;
-      for (S stream : expiringStreams) {
-        if (nowNanos > stream.expiryNanos) {
-          expiredIds.add(stream.id);
+      long[] pairs = expiries.toLongArray();
+      clearExpiries();
+      for (int index = 0; index < pairs.length; index += 2) {
+        if (nowNanos > pairs[index + 1]) {
+          expiredIds.add((int) pairs[index]);
         } else {
-          earliestExpiryNanos = Math.min(earliestExpiryNanos, stream.expiryNanos);
+          recordExpiry((int) pairs[index], pairs[index + 1]);
         }
       }
-      expiringStreams.removeIf(stream -> expiredIds.contains(stream.id));
       connectionWindow += Http2FrameWriter.removeDataFrames(batch, expiredIds);
       hasWindowChanged = true;
       for (int streamId : expiredIds.toIntArray()) {
@@ -198,7 +214,19 @@ final class Http2Streams<S extends Http2Stream> {
       // The client sends no WINDOW_UPDATE for the removed data, which it never receives.
       resumeBlockedStreams();
     }
-    expiringStreams.clear();
+    clearExpiries();
+  }
+
+  private void recordExpiry(int streamId, long expiryNanos) {
+    if (expiryNanos != Response.NO_EXPIRY) {
+      expiries.add(streamId);
+      expiries.add(expiryNanos);
+      earliestExpiryNanos = Math.min(earliestExpiryNanos, expiryNanos);
+    }
+  }
+
+  private void clearExpiries() {
+    expiries.clear();
     earliestExpiryNanos = Response.NO_EXPIRY;
   }
 
@@ -212,10 +240,7 @@ final class Http2Streams<S extends Http2Stream> {
       int unsentCount = stream.outgoingBody.length - stream.sentByteCount;
       int length = (int) Math.min(window, Math.min(unsentCount, DEFAULT_MAX_FRAME_SIZE));
       writer.writeData(stream.id, stream.outgoingBody, stream.sentByteCount, length);
-      if (stream.expiryNanos != Response.NO_EXPIRY) {
-        expiringStreams.add(stream);
-        earliestExpiryNanos = Math.min(earliestExpiryNanos, stream.expiryNanos);
-      }
+      recordExpiry(stream.id, stream.expiryNanos);
       stream.sentByteCount += length;
       stream.windowDelta -= length;
       connectionWindow -= length;

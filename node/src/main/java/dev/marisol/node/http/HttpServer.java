@@ -177,19 +177,21 @@ public final class HttpServer {
                 dispatcher,
                 requestTimeoutNanos,
                 new RequestHeadersDecoder());
-    var decoder = new Http1RequestDecoder(parser);
     var http1 =
         new Http1ServerSession(
             loop,
             channel,
             connection,
-            decoder,
+            parser,
             dispatcher,
             requestTimeoutNanos,
             batcher,
             responseWriter,
             http2Factory);
     connection.setSession(http1);
-    channel.pipeline().addLast(connection, decoder, http1);
+    channel
+        .pipeline()
+        .addLast("connection", connection)
+        .addLast(Http1ServerSession.HANDLER_NAME, http1);
   }
 }

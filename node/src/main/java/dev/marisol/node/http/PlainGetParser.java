@@ -19,6 +19,7 @@ final class PlainGetParser {
   private static final byte[] LINE_SUFFIX = " HTTP/1.1\r\n".getBytes(ISO_8859_1);
   private static final byte[] SEPARATOR = ": ".getBytes(ISO_8859_1);
   private static final byte[] LINE_END = "\r\n".getBytes(ISO_8859_1);
+  private static final int TARGET_START = LINE_PREFIX.length - 1;
   private static final int LOWER_CASE_BIT = 0x20;
 
   /** Within every limit on a request's size. */
@@ -29,48 +30,93 @@ final class PlainGetParser {
 
   private int length;
   private int position;
-  private @Nullable CharSequence timeoutMillis;
-  private @Nullable CharSequence sentMillis;
-  private @Nullable CharSequence retryAttempt;
+  private int targetEnd;
+  private final Value timeoutMillis = new Value();
+  private final Value sentMillis = new Value();
+  private final Value retryAttempt = new Value();
+
+  /** The range of a header's first value in {@link #text}. */
+  private final class Value {
+    /** 0 if the header is absent. */
+    int start;
+
+    int end;
+
+    void setIfAbsent(int newStart, int newEnd) {
+      if (start == 0) {
+        start = newStart;
+        end = newEnd;
+      }
+    }
+
+    @Nullable String copyValue() {
+      return start == 0 ? null : copyText(start, end);
+    }
+
+    long parseNumber() {
+      return start == 0 ? PlainRead.ABSENT : PlainRead.parseNumber(text, start, end);
+    }
+  }
 
   /** Consumes the request at the start of {@code input}, or returns null and consumes nothing. */
   @Nullable Request tryParseRequest(ByteBuf input) {
-    length = Math.min(input.readableBytes(), MAX_REQUEST_BYTES);
-    input.getBytes(input.readerIndex(), text, 0, length);
-    text[length] = 0;
-    position = 0;
-    timeoutMillis = null;
-    sentMillis = null;
-    retryAttempt = null;
-    if (!trySkipText(LINE_PREFIX)) {
+    if (!tryScanRequest(input)) {
       return null;
-    }
-    int targetStart = position - 1;
-    int targetEnd = skipPrintable('!');
-    if (!trySkipText(LINE_SUFFIX)) {
-      return null;
-    }
-    while (!trySkipText(LINE_END)) {
-      if (!tryParseHeader()) {
-        return null;
-      }
     }
     input.skipBytes(position);
     return new Request(
         "GET",
-        copyText(targetStart, targetEnd),
-        timeoutMillis,
-        sentMillis,
-        retryAttempt,
+        copyText(TARGET_START, targetEnd),
+        timeoutMillis.copyValue(),
+        sentMillis.copyValue(),
+        retryAttempt.copyValue(),
         Request.NO_BODY);
+  }
+
+  /** Returns the read that is all of {@code input}, if {@code handler} takes it as one. */
+  @Nullable PlainRead findPlainRead(ByteBuf input, ReadHandler handler) {
+    if (!tryScanRequest(input) || position != input.readableBytes()) {
+      return null;
+    }
+    int key = handler.findKey(text, TARGET_START, targetEnd);
+    long timeout = timeoutMillis.parseNumber();
+    long sent = sentMillis.parseNumber();
+    long retry = retryAttempt.parseNumber();
+    return PlainRead.areValid(key, timeout, sent, retry)
+        ? new PlainRead(key, timeout, sent, retry > 0)
+        : null;
+  }
+
+  private boolean tryScanRequest(ByteBuf input) {
+    length = Math.min(input.readableBytes(), MAX_REQUEST_BYTES);
+    input.getBytes(input.readerIndex(), text, 0, length);
+    text[length] = 0;
+    position = 0;
+    timeoutMillis.start = 0;
+    sentMillis.start = 0;
+    retryAttempt.start = 0;
+    if (!trySkipText(LINE_PREFIX)) {
+      return false;
+    }
+    targetEnd = skipPrintable('!');
+    if (!trySkipText(LINE_SUFFIX)) {
+      return false;
+    }
+    while (!trySkipText(LINE_END)) {
+      if (!tryParseHeader()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean tryParseHeader() {
     int nameStart = position;
-    while (isNameCharacter(text[position])) {
-      position++;
+    int nameEnd = nameStart;
+    while (isNameCharacter(text[nameEnd])) {
+      nameEnd++;
     }
-    int nameEnd = position;
+    position = nameEnd;
     if (nameEnd == nameStart || !trySkipText(SEPARATOR)) {
       return false;
     }
@@ -79,13 +125,12 @@ final class PlainGetParser {
     if (text[valueStart] == ' ' || text[valueEnd - 1] == ' ' || !trySkipText(LINE_END)) {
       return false;
     }
-    if (timeoutMillis == null && matchesToken(nameStart, nameEnd, RequestCodec.TIMEOUT_HEADER)) {
-      timeoutMillis = copyText(valueStart, valueEnd);
-    } else if (sentMillis == null && matchesToken(nameStart, nameEnd, RequestCodec.SENT_HEADER)) {
-      sentMillis = copyText(valueStart, valueEnd);
-    } else if (retryAttempt == null
-        && matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
-      retryAttempt = copyText(valueStart, valueEnd);
+    if (matchesToken(nameStart, nameEnd, RequestCodec.TIMEOUT_HEADER)) {
+      timeoutMillis.setIfAbsent(valueStart, valueEnd);
+    } else if (matchesToken(nameStart, nameEnd, RequestCodec.SENT_HEADER)) {
+      sentMillis.setIfAbsent(valueStart, valueEnd);
+    } else if (matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
+      retryAttempt.setIfAbsent(valueStart, valueEnd);
     } else if (matchesToken(nameStart, nameEnd, HttpHeaderNames.CONNECTION)) {
       return matchesToken(valueStart, valueEnd, HttpHeaderValues.KEEP_ALIVE);
     }
@@ -105,10 +150,12 @@ final class PlainGetParser {
 
   /** Skips the characters from {@code minCharacter} to the tilde, and returns the new position. */
   private int skipPrintable(char minCharacter) {
-    while (text[position] >= minCharacter && text[position] <= '~') {
-      position++;
+    int end = position;
+    while (text[end] >= minCharacter && text[end] <= '~') {
+      end++;
     }
-    return position;
+    position = end;
+    return end;
   }
 
   /** The range must be printable, and {@code token} only lower-case letters and hyphens. */

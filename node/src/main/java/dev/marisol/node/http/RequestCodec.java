@@ -2,9 +2,11 @@ package dev.marisol.node.http;
 
 import static dev.marisol.node.http.ProblemException.createMalformed;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
@@ -19,6 +21,7 @@ import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.Inventory;
 import io.netty.util.AsciiString;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -38,7 +41,12 @@ final class RequestCodec {
   static final String AVAILABILITY_SUFFIX = "/availability";
   private static final Pattern BOOKING_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final Set<String> BOOKING_MEMBERS = Set.of("rider", "seat");
-  private static final ContextHeaders CONTEXT_HEADERS = new ContextHeaders(Duration.ofDays(1));
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+  private static final long MAX_TIMEOUT_MILLIS = MAX_TIMEOUT.toMillis();
+  private static final ContextHeaders CONTEXT_HEADERS = new ContextHeaders(MAX_TIMEOUT);
+  private static final byte[] TRAINS_BYTES = TRAINS_PREFIX.getBytes(US_ASCII);
+  private static final byte[] DAYS_BYTES = DAYS_PREFIX.getBytes(US_ASCII);
+  private static final byte[] AVAILABILITY_BYTES = AVAILABILITY_SUFFIX.getBytes(US_ASCII);
 
   /** Makes a send time non-negative whatever the origin of the clock. */
   private static final long SENT_MILLIS_MASK = (1L << 42) - 1;
@@ -108,6 +116,49 @@ final class RequestCodec {
     }
     requireRead(request, "GET, HEAD, PUT");
     return new ReadBooking(key, bookingId);
+  }
+
+  /**
+   * Returns the key that {@link #decode} gives the availability at {@code path}, from {@code start}
+   * to {@code end}. Returns {@link PlainRead#INVALID} for any other path, or one with a query.
+   */
+  int findReadKey(byte[] path, int start, int end, boolean isWarmingUp) {
+    int trainStart = start + TRAINS_BYTES.length;
+    int dayEnd = end - AVAILABILITY_BYTES.length;
+    int trainEnd = trainStart;
+    while (trainEnd < dayEnd && path[trainEnd] != '/') {
+      trainEnd++;
+    }
+    int dayStart = trainEnd + DAYS_BYTES.length;
+    if (dayStart >= dayEnd
+        || !hasText(path, start, TRAINS_BYTES)
+        || !hasText(path, trainEnd, DAYS_BYTES)
+        || !hasText(path, dayEnd, AVAILABILITY_BYTES)) {
+      return PlainRead.INVALID;
+    }
+    long train =
+        PlainRead.parseNumber(path, trainStart, trainEnd)
+            - (isWarmingUp ? shadowTrains.firstNumber() : 0);
+    long day = PlainRead.parseNumber(path, dayStart, dayEnd);
+    if (train < 0 || train >= inventory.trains() || day < 0 || day >= inventory.days()) {
+      return PlainRead.INVALID;
+    }
+    return inventory.getKey((int) train + (isWarmingUp ? inventory.trains() : 0), (int) day);
+  }
+
+  private static boolean hasText(byte[] path, int start, byte[] text) {
+    return Arrays.equals(path, start, start + text.length, text, 0, text.length);
+  }
+
+  static RequestContext createContext(PlainRead read, NanoClock clock, long startNanos) {
+    long timeoutMillis =
+        read.timeoutMillis() == PlainRead.ABSENT
+            ? MAX_TIMEOUT_MILLIS
+            : Math.min(read.timeoutMillis(), MAX_TIMEOUT_MILLIS);
+    return new RequestContext(
+        Deadline.of(clock, startNanos, MILLISECONDS.toNanos(timeoutMillis)),
+        Priority.NORMAL,
+        read.isRetry());
   }
 
   static RequestContext decodeContext(Request request, long startNanos) throws ProblemException {

@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import java.util.function.Consumer;
@@ -7,10 +8,14 @@ import java.util.function.Consumer;
 /**
  * Passes the requests of one connection to the application. An exception fails only its request.
  */
-final class RequestDispatcher {
+final class RequestDispatcher implements ReadHandler.Origin {
+  static final Response INTERNAL_ERROR =
+      Problem.INTERNAL_ERROR.createResponse("the server's log has the cause");
+
   private final NettyEventLoop loop;
   private final NetworkFaults faults;
   private final HttpHandler handler;
+  private final ReadHandler readHandler;
   private final ServerConnection connection;
   private final ConnectionTable table;
 
@@ -24,6 +29,7 @@ final class RequestDispatcher {
     this.loop = loop;
     this.faults = faults;
     this.handler = handler;
+    readHandler = handler instanceof RiderApi api ? api.getReadHandler() : ReadHandler.NONE;
     this.connection = connection;
   }
 
@@ -34,10 +40,11 @@ final class RequestDispatcher {
 
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
+    boolean isAtLimit = isHttp1 && isAtConnectionLimit();
     connection.recordRequest();
     ResponseSender sender = new ResponseSender(responder);
     try {
-      if (isHttp1 && table.isReserveInUse()) {
+      if (isAtLimit) {
         handler.handleAtConnectionLimit(request, startNanos, sender);
       } else if (isHttp1) {
         handler.handleHttp1(request, startNanos, sender);
@@ -45,11 +52,56 @@ final class RequestDispatcher {
         handler.handle(request, startNanos, sender);
       }
     } catch (RuntimeException failure) {
-      loop.getWarnings().logWarning("a request's handler failed", failure);
-      sender.accept(Problem.INTERNAL_ERROR.createResponse("the server's log has the cause"));
+      logFailure(failure);
+      sender.accept(INTERNAL_ERROR);
     } catch (Error failure) {
       loop.fail(failure);
     }
+  }
+
+  ReadHandler getReadHandler() {
+    return readHandler;
+  }
+
+  /** Returns whether {@link #dispatch} refuses the next HTTP/1.1 request. */
+  boolean isAtConnectionLimit() {
+    return table.isFullOfRequests();
+  }
+
+  void dispatchRead(PlainRead read, long startNanos, int streamId) {
+    loop.recordInput();
+    connection.recordRequest();
+    try {
+      readHandler.handleRead(read, startNanos, this, streamId);
+    } catch (RuntimeException failure) {
+      logFailure(failure);
+    } catch (Error failure) {
+      loop.fail(failure);
+    }
+  }
+
+  @Override
+  public NanoClock getClock() {
+    return loop;
+  }
+
+  @Override
+  public boolean isHttp1() {
+    return connection.getSession() instanceof Http1ServerSession;
+  }
+
+  @Override
+  public void sendResponse(int streamId, Response response) {
+    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
+      sendResponse(response, late -> connection.getSession().sendReadResponse(streamId, late));
+    } else {
+      connection.getSession().sendReadResponse(streamId, response);
+      connection.recordResponse();
+    }
+  }
+
+  private void logFailure(RuntimeException failure) {
+    loop.getWarnings().logWarning("a request's handler failed", failure);
   }
 
   /** Sends only the first response, since a handler that has thrown may respond as well. */

@@ -21,6 +21,10 @@ final class RequestHeaders {
       getBit(Name.METHOD) | getBit(Name.SCHEME) | getBit(Name.PATH);
   private static final int PSEUDO_HEADER_NAMES = REQUIRED_NAMES | getBit(Name.AUTHORITY);
 
+  private static final int MAX_PLAIN_PATH_BYTES = 64;
+
+  private final byte[] plainPath =
+      new byte[HuffmanDecoder.getMaxDecodedLength(MAX_PLAIN_PATH_BYTES)];
   private final byte[][] values = new byte[Name.values().length][];
   private int presentNames;
   private int byteCount;
@@ -122,13 +126,38 @@ final class RequestHeaders {
         Request.NO_BODY);
   }
 
+  /** Returns this valid request, which has no body, if {@code handler} takes it as a read. */
+  @Nullable PlainRead findPlainRead(ReadHandler handler) throws Http2Exception {
+    byte[] path = values[Name.PATH.ordinal()];
+    if (!Arrays.equals(values[Name.METHOD.ordinal()], GET)
+        || hasHeader(Name.CONTENT_LENGTH)
+        || isTooLarge()
+        || path.length > MAX_PLAIN_PATH_BYTES) {
+      return null;
+    }
+    int key =
+        isPathCoded
+            ? handler.findKey(
+                plainPath, 0, HuffmanDecoder.decodeString(path, 0, path.length, plainPath))
+            : handler.findKey(path, 0, path.length);
+    long timeoutMillis = parseNumber(Name.TIMEOUT);
+    long sentMillis = parseNumber(Name.SENT);
+    long retryAttempt = parseNumber(Name.RETRY);
+    return PlainRead.areValid(key, timeoutMillis, sentMillis, retryAttempt)
+        ? new PlainRead(key, timeoutMillis, sentMillis, retryAttempt > 0)
+        : null;
+  }
+
+  private long parseNumber(Name name) {
+    byte[] value = values[name.ordinal()];
+    return hasHeader(name) ? PlainRead.parseNumber(value, 0, value.length) : PlainRead.ABSENT;
+  }
+
   private String decodePath(int streamId) throws Http2Exception {
     byte[] path = values[Name.PATH.ordinal()];
-    if (!isPathCoded) {
-      return new String(path, ISO_8859_1);
-    }
-    byte[] text = new byte[HuffmanDecoder.getMaxDecodedLength(path.length)];
-    int length = HuffmanDecoder.decodeString(path, 0, path.length, text);
+    byte[] text = isPathCoded ? new byte[HuffmanDecoder.getMaxDecodedLength(path.length)] : path;
+    int length =
+        isPathCoded ? HuffmanDecoder.decodeString(path, 0, path.length, text) : path.length;
     if (!HeaderField.isValidValue(text, length)) {
       throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, ":path has an invalid character");
     }

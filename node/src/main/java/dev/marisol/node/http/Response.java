@@ -34,11 +34,20 @@ public record Response(
     this(status, headers, body, NO_EXPIRY);
   }
 
+  /** Returns whether {@code other} has the same status and headers. */
+  boolean hasSameHead(Response other) {
+    return status.equals(other.status) && headers.equals(other.headers);
+  }
+
   Response withExpiry(long newExpiryNanos) {
     return new Response(status, headers, body, newExpiryNanos);
   }
 
   static Response createJson(HttpResponseStatus status, byte[] body) {
-    return new Response(status, JSON_HEADERS, body);
+    return createJson(status, body, NO_EXPIRY);
+  }
+
+  static Response createJson(HttpResponseStatus status, byte[] body, long expiryNanos) {
+    return new Response(status, JSON_HEADERS, body, expiryNanos);
   }
 }

@@ -43,10 +43,14 @@ final class ResponseCodec {
     return -Math.floorDiv(-Math.max(0, nanos), NANOS_PER_MILLI);
   }
 
+  /** Encodes an answer that must not be written after {@code expiryNanos}. */
+  Response encodeAvailability(int key, Availability availability, long expiryNanos) {
+    return Response.createJson(OK, availabilityJson.encode(key, availability), expiryNanos);
+  }
+
+  /** Encodes the reply to any request but a read of an availability. */
   Response encode(Message request, Message reply) {
-    if (reply instanceof Availability availability && request instanceof ReadAvailability read) {
-      return Response.createJson(OK, availabilityJson.encode(read.key(), availability));
-    } else if (reply instanceof Capacity capacity) {
+    if (reply instanceof Capacity capacity) {
       return Response.createJson(
           OK,
           JsonObject.write(
@@ -55,8 +59,6 @@ final class ResponseCodec {
       return result.status() == Status.CREATED || result.status() == Status.EXISTING
           ? encodeBooking((RiderRequest) request, result)
           : encodeProblem(BookingResult.withoutBooking(result.status()));
-    } else if (reply instanceof RoutedRefusal routed) {
-      return RouteMember.addRoute(encodeProblem(routed.refusal()), routed.bookingNodes());
     }
     return encodeProblem(reply);
   }
@@ -104,6 +106,9 @@ final class ResponseCodec {
   }
 
   static Response encodeProblem(Message reply) {
+    if (reply instanceof RoutedRefusal routed) {
+      return RouteMember.addRoute(encodeProblem(routed.refusal()), routed.bookingNodes());
+    }
     for (ReplyProblem problem : ReplyProblem.ALL) {
       if (problem.reply().equals(reply)) {
         return problem.response();

@@ -7,10 +7,13 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.Inventory;
+import dev.marisol.services.tier.FreeList;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the rider API's requests and passes them to a gateway. Confined to its event loop. */
 public final class RiderApi implements HttpHandler {
@@ -38,6 +41,7 @@ public final class RiderApi implements HttpHandler {
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
   private final int maxUnansweredCount;
+  private final PlainReads plainReads = new PlainReads();
   private State state = State.SERVING;
   private boolean isWarmingUp;
   private int unansweredCount;
@@ -92,6 +96,10 @@ public final class RiderApi implements HttpHandler {
     return gateway.tryShedRead(isRetry);
   }
 
+  ReadHandler getReadHandler() {
+    return plainReads;
+  }
+
   private void decodeRequest(
       Request request, long startNanos, RequestHandler handler, Consumer<Response> responder) {
     try {
@@ -127,9 +135,8 @@ public final class RiderApi implements HttpHandler {
       RequestContext context,
       RequestHandler handler,
       Consumer<Response> responder) {
-    if (unansweredCount == maxUnansweredCount) {
-      shedRequest(
-          request, context, reply -> responder.accept(responseCodec.encode(request, reply)));
+    if (unansweredCount >= maxUnansweredCount) {
+      shedRequest(request, context, reply -> responder.accept(ResponseCodec.encodeProblem(reply)));
       return;
     }
     unansweredCount++;
@@ -138,21 +145,87 @@ public final class RiderApi implements HttpHandler {
         context,
         reply -> {
           unansweredCount--;
-          Response response = responseCodec.encode(request, reply);
           responder.accept(
-              reply instanceof Availability availability
-                  ? response.withExpiry(computeExpiryNanos(availability, context))
-                  : response);
+              request instanceof ReadAvailability read
+                  ? encodeReadReply(read.key(), reply, context.deadline().getStartNanos())
+                  : responseCodec.encode(request, reply));
         });
   }
 
   /**
-   * Returns the earliest time at which {@code availability} may exceed the staleness bound. Its age
-   * was measured after the request's start, so a pause since then cannot move this time.
+   * An availability expires at the earliest time at which it may exceed the staleness bound. Its
+   * age was measured after {@code startNanos}, so a pause since then cannot move that time.
    */
-  private long computeExpiryNanos(Availability availability, RequestContext context) {
-    return context.deadline().getStartNanos()
-        - availability.ageNanos()
-        + gateway.getMaxStalenessNanos();
+  private Response encodeReadReply(int key, Message reply, long startNanos) {
+    return reply instanceof Availability availability
+        ? responseCodec.encodeAvailability(
+            key,
+            availability,
+            startNanos - availability.ageNanos() + gateway.getMaxStalenessNanos())
+        : ResponseCodec.encodeProblem(reply);
+  }
+
+  private final class PlainReads implements ReadHandler {
+    private final FreeList<PendingRead> freeReads = new FreeList<>(PendingRead::new);
+
+    @Override
+    public int findKey(byte[] path, int start, int end) {
+      return state == State.REFUSING || unansweredCount >= maxUnansweredCount
+          ? PlainRead.INVALID
+          : requestCodec.findReadKey(path, start, end, isWarmingUp);
+    }
+
+    @Override
+    public void handleRead(PlainRead read, long startNanos, Origin origin, int streamId) {
+      PendingRead pending = freeReads.acquire();
+      pending.origin = origin;
+      pending.streamId = streamId;
+      pending.key = read.key();
+      pending.startNanos = startNanos;
+      unansweredCount++;
+      Message request = new ReadAvailability(read.key());
+      RequestContext context = RequestCodec.createContext(read, origin.getClock(), startNanos);
+      try {
+        if (origin.isHttp1()) {
+          gateway.handleWithoutQueue(request, context, pending);
+        } else {
+          gateway.handle(request, context, pending);
+        }
+      } catch (RuntimeException failure) {
+        pending.abandon();
+        throw failure;
+      }
+    }
+
+    /** All that a read keeps above the gateway's service while it waits. */
+    private final class PendingRead implements Responder {
+      /** Null once the read has its response. */
+      private @Nullable Origin origin;
+
+      private int streamId;
+      private int key;
+      private long startNanos;
+
+      @Override
+      public void reply(Message reply) {
+        if (origin != null) {
+          sendResponse(origin, encodeReadReply(key, reply, startNanos));
+          freeReads.release(this);
+        }
+      }
+
+      /** The gateway may still reply after its exception, so this object is not reused. */
+      void abandon() {
+        if (origin != null) {
+          sendResponse(origin, RequestDispatcher.INTERNAL_ERROR);
+        }
+      }
+
+      private void sendResponse(Origin destination, Response response) {
+        origin = null;
+        unansweredCount--;
+        destination.sendResponse(streamId, response);
+      }
+    }
   }
 }

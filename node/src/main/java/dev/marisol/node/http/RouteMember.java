@@ -1,11 +1,10 @@
 package dev.marisol.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,32 +14,50 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record RouteMember(List<Integer> bookingNodes, byte[] remainingBody) {
-  private static final String PREFIX = ",\"booking_nodes\":[";
-  private static final Pattern MEMBER =
-      Pattern.compile(Pattern.quote(PREFIX) + "((?:[0-9]{1,9}(?:,[0-9]{1,9})*+)?)]}$");
-  private static final Pattern INDEX = Pattern.compile("[0-9]+");
+  private static final byte[] PREFIX = ",\"booking_nodes\":[".getBytes(US_ASCII);
+  private static final int MAX_INDEX_DIGITS = 9;
 
   static Response addRoute(Response problem, List<Integer> bookingNodes) {
-    String openObject = new String(problem.body(), 0, problem.body().length - 1, UTF_8);
-    String body =
-        bookingNodes.stream()
-            .map(String::valueOf)
-            .collect(Collectors.joining(",", openObject + PREFIX, "]}"));
-    return new Response(problem.status(), problem.headers(), body.getBytes(UTF_8));
+    StringBuilder indexes = new StringBuilder();
+    for (int index : bookingNodes) {
+      indexes.append(indexes.isEmpty() ? "" : ",").append(index);
+    }
+    byte[] suffix = indexes.append("]}").toString().getBytes(US_ASCII);
+    int openLength = problem.body().length - 1;
+    byte[] body = Arrays.copyOf(problem.body(), openLength + PREFIX.length + suffix.length);
+    System.arraycopy(PREFIX, 0, body, openLength, PREFIX.length);
+    System.arraycopy(suffix, 0, body, openLength + PREFIX.length, suffix.length);
+    return new Response(problem.status(), problem.headers(), body);
   }
 
   /** Returns null if {@code body} does not end with the member. */
   static @Nullable RouteMember findInBody(byte[] body) {
-    Matcher member = MEMBER.matcher(new String(body, UTF_8));
-    if (!member.find()) {
+    int listEnd = body.length - 2;
+    int listStart = listEnd;
+    while (listStart > 0 && body[listStart - 1] != '[') {
+      listStart--;
+    }
+    int memberStart = listStart - PREFIX.length;
+    if (memberStart < 0
+        || body[listEnd] != ']'
+        || body[listEnd + 1] != '}'
+        || !Arrays.equals(body, memberStart, listStart, PREFIX, 0, PREFIX.length)) {
       return null;
     }
-    List<Integer> bookingNodes =
-        INDEX
-            .matcher(member.group(1))
-            .results()
-            .map(index -> Integer.valueOf(index.group()))
-            .toList();
-    return new RouteMember(bookingNodes, member.replaceFirst("}").getBytes(UTF_8));
+    List<Integer> bookingNodes = new ArrayList<>();
+    int indexStart = listStart;
+    for (int position = listStart; listStart < listEnd && position <= listEnd; position++) {
+      if (position == listEnd || body[position] == ',') {
+        long index = PlainRead.parseNumber(body, indexStart, position);
+        if (index < 0 || position - indexStart > MAX_INDEX_DIGITS) {
+          return null;
+        }
+        bookingNodes.add((int) index);
+        indexStart = position + 1;
+      }
+    }
+    byte[] remainingBody = Arrays.copyOf(body, memberStart + 1);
+    remainingBody[memberStart] = '}';
+    return new RouteMember(bookingNodes, remainingBody);
   }
 }

@@ -39,6 +39,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private long inputLagNanos;
   private int executingCount;
   private long bufferedBytes;
+  private boolean isAutoRead = true;
+  private boolean hasPassedInput;
+
+  /** The links of the {@link ConnectionTable}'s list of idle connections. */
+  @Nullable ServerConnection previousIdle;
+
+  @Nullable ServerConnection nextIdle;
 
   /** The protocol state of the HTTP version that the connection currently uses. */
   interface Session {
@@ -47,6 +54,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
     /** Called after a backlog, of up to {@code ageNanos}, that may have filled the socket. */
     default void onOverflowDrained(long ageNanos) {}
+
+    /** Sends the response to a {@link PlainRead} of this session. */
+    void sendReadResponse(int streamId, Response response);
+
+    /** Returns true if it has taken all of {@code input}, which then skips the pipeline. */
+    default boolean tryHandleInput(ByteBuf input) {
+      return false;
+    }
 
     void close();
   }
@@ -72,6 +87,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     session = newSession;
   }
 
+  Session getSession() {
+    return requireNonNull(session);
+  }
+
   /**
    * Returns when {@code request}, which the current read has completed, began to wait.
    *
@@ -85,6 +104,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     } catch (ProblemException reportedByHandler) {
       return arrivals.estimateStartNanos(isLast);
     }
+  }
+
+  /** Returns the same for {@code read}. */
+  long estimateStartNanos(PlainRead read, boolean isLast) {
+    return read.sentMillis() == PlainRead.ABSENT
+        ? arrivals.estimateStartNanos(isLast)
+        : arrivals.estimateStartNanos(isLast, read.sentMillis());
   }
 
   /** Returns whether the current read has waited so long that a client may have timed out. */
@@ -185,11 +211,24 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     arrivals.recordRead(nowNanos, lagNanos, previousPollNanos, state.ageNanos());
     boolean endsOverflow = arrivals.recordLength(input.readableBytes(), input.isWritable());
     hasInput = true;
-    context.fireChannelRead(input);
+    if (getSession().tryHandleInput(input)) {
+      input.release();
+    } else {
+      hasPassedInput = true;
+      context.fireChannelRead(input);
+    }
     if (endsOverflow) {
       requireNonNull(session).onOverflowDrained(nowNanos - arrivals.estimateStartNanos(false));
     }
     reportBufferedBytes();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (hasPassedInput) {
+      hasPassedInput = false;
+      context.fireChannelReadComplete();
+    }
   }
 
   /** Executing the requests of clients that timed out during a pause would prolong the outage. */
@@ -208,7 +247,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void updateAutoRead() {
-    channel.config().setAutoRead(acceptsInput && !isSuspended);
+    if (isAutoRead != (acceptsInput && !isSuspended)) {
+      isAutoRead = !isAutoRead;
+      channel.config().setAutoRead(isAutoRead);
+    }
   }
 
   private void reportBufferedBytes() {

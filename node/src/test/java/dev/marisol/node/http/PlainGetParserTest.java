@@ -70,7 +70,8 @@ class PlainGetParserTest {
     String text =
         READ + "PUT / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body + READ;
     for (int index = 1; index < text.length(); index++) {
-      EmbeddedChannel channel = new EmbeddedChannel(new Http1RequestDecoder(parser));
+      EmbeddedChannel channel =
+          new EmbeddedChannel(new Http1RequestDecoder(parser, /* mayBePreface= */ true));
       channel.writeInbound(encodeText(text.substring(0, index)), encodeText(text.substring(index)));
       assertThat(channel.inboundMessages())
           .filteredOn(message -> message instanceof Request || message instanceof HttpRequest)
