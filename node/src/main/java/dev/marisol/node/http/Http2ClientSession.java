@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.Connection;
@@ -38,6 +39,8 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
   /** Streams are reset in batches, within two intervals of their caller's timeout. */
   private static final long RESET_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final int MAX_REUSED_BODY_BYTES = 1024;
+
   private final NettyEventLoop loop;
   private final ConnectionLifecycle lifecycle;
 
@@ -54,6 +57,9 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
 
   /** By stream id, the start of each response body that has more than one DATA frame. */
   private final Int2ObjectMap<byte[]> partialBodies = new Int2ObjectOpenHashMap<>();
+
+  /** By length modulo their number. The bodies of one inventory differ only by a few digits. */
+  private final byte[][] reusedBodies = new byte[32][0];
 
   private final StatusCache statusCache = new StatusCache();
   private long maxStreamCount = Long.MAX_VALUE;
@@ -187,7 +193,8 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
   }
 
   /**
-   * Reads a HEADERS frame that repeats an earlier one itself, and gives Netty's reader the rest.
+   * Reads the two frames of an ordinary response itself: a HEADERS frame that repeats an earlier
+   * one, and an unpadded DATA frame that ends an open stream. Netty's reader gets the rest.
    */
   @Override
   void readFrames(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
@@ -208,9 +215,21 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
                   input, start + FRAME_HEADER_LENGTH, frameLength - FRAME_HEADER_LENGTH)
               : StatusCache.NO_KEY;
       int statusCode = statusCache.findStatusCode(headerBlockKey);
+      int streamId = input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE;
       if (statusCode != StatusCache.UNKNOWN_STATUS) {
-        readStatus(input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE, statusCode, false);
+        readStatus(streamId, statusCode, false);
         input.skipBytes(frameLength);
+      } else if (type == Http2FrameTypes.DATA
+          && flags == Http2Flags.END_STREAM
+          && length <= MAX_REUSED_BODY_BYTES
+          && !expectsContinuation
+          && partialBodies.isEmpty()
+          && openStreams.findRequest(streamId) != null) {
+        byte[] body = getReusedBody(length);
+        input.skipBytes(FRAME_HEADER_LENGTH).readBytes(body);
+        consumeWindow(length);
+        loop.recordInput();
+        decodeReply(streamId, body);
       } else {
         expectsContinuation =
             (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
@@ -251,14 +270,32 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
               data,
               HttpLimits.MAX_RESPONSE_BODY_BYTES);
       if (endOfStream) {
-        deliverReply(
-            streamId, responseCodec.decode(request, openStreams.getStatusCode(streamId), body));
+        decodeReply(streamId, body);
       } else {
         partialBodies.put(streamId, body);
       }
     } catch (ProblemException exception) {
       rejectReply(streamId, request, exception.toString());
     }
+  }
+
+  /** Decodes the whole body of an open stream. The reply keeps no reference to {@code body}. */
+  private void decodeReply(int streamId, byte[] body) {
+    Message request = requireNonNull(openStreams.findRequest(streamId));
+    try {
+      deliverReply(
+          streamId, responseCodec.decode(request, openStreams.getStatusCode(streamId), body));
+    } catch (ProblemException exception) {
+      rejectReply(streamId, request, exception.toString());
+    }
+  }
+
+  private byte[] getReusedBody(int length) {
+    int slot = length % reusedBodies.length;
+    if (reusedBodies[slot].length != length) {
+      reusedBodies[slot] = new byte[length];
+    }
+    return reusedBodies[slot];
   }
 
   @Override

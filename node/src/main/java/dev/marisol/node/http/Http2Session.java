@@ -115,6 +115,15 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     reader.readFrame(context, input, listener);
   }
 
+  /** Accounts for the payload of a DATA frame in the connection's receive window. */
+  final void consumeWindow(int byteCount) {
+    consumedByteCount += byteCount;
+    if (consumedByteCount >= RECEIVE_WINDOW_INCREMENT / 2) {
+      writer.writeWindowUpdate(CONNECTION_STREAM_ID, consumedByteCount);
+      consumedByteCount = 0;
+    }
+  }
+
   final boolean hasRemoteSettings() {
     return hasRemoteSettings;
   }
@@ -189,11 +198,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
         throws Http2Exception {
       requireOpenedBefore(streamId);
       int byteCount = data.readableBytes() + padding;
-      consumedByteCount += byteCount;
-      if (consumedByteCount >= RECEIVE_WINDOW_INCREMENT / 2) {
-        writer.writeWindowUpdate(CONNECTION_STREAM_ID, consumedByteCount);
-        consumedByteCount = 0;
-      }
+      consumeWindow(byteCount);
       onData(streamId, data, endOfStream);
       if (!endOfStream && byteCount > 0) {
         writer.writeWindowUpdate(streamId, byteCount);

@@ -53,6 +53,7 @@ final class RequestCodec {
 
   private final Inventory inventory;
   private final ShadowTrains shadowTrains;
+  private final StringBuilder keyPath = new StringBuilder(TRAINS_PREFIX);
 
   RequestCodec(Inventory inventory, ShadowTrains shadowTrains) {
     this.inventory = inventory;
@@ -63,7 +64,7 @@ final class RequestCodec {
     byte[] body = encodeBody(message);
     return new Request(
         body.length > 0 ? "PUT" : "GET",
-        formatPath(message),
+        formatPath(message).toString(),
         Long.toString(ResponseCodec.roundUpToMillis(timeoutNanos)),
         Long.toString(toSentMillis(sentAtNanos)),
         isRetry ? RETRY_VALUE : null,
@@ -187,7 +188,8 @@ final class RequestCodec {
     }
   }
 
-  String formatPath(Message message) {
+  /** The result is valid until the next call. */
+  CharSequence formatPath(Message message) {
     if (message instanceof ReadAvailability read) {
       return formatKeyPath(read, AVAILABILITY_SUFFIX, "");
     } else if (message instanceof BookSeat booking) {
@@ -202,10 +204,11 @@ final class RequestCodec {
     throw new IllegalArgumentException("the rider API has no request for " + message);
   }
 
-  private String formatKeyPath(RiderRequest request, String resource, String id) {
+  private CharSequence formatKeyPath(RiderRequest request, String resource, String id) {
     long train = shadowTrains.getTrainNumber(inventory, request.key());
     int day = inventory.getDay(request.key());
-    return TRAINS_PREFIX + train + DAYS_PREFIX + day + resource + id;
+    keyPath.setLength(TRAINS_PREFIX.length());
+    return keyPath.append(train).append(DAYS_PREFIX).append(day).append(resource).append(id);
   }
 
   /** Returns the body of a request, which is empty unless it is a booking. */

@@ -60,7 +60,7 @@ final class RequestFrameEncoder {
   void writeFrame(
       ByteBuf output,
       int streamId,
-      String path,
+      CharSequence path,
       long sentMillis,
       long timeoutMillis,
       boolean isRetry,
@@ -77,7 +77,7 @@ final class RequestFrameEncoder {
     writeInteger(INDEXED, 7, HTTP_SCHEME_INDEX);
     authority.write();
     writeInteger(0, 4, PATH_INDEX);
-    writeString(path.getBytes(ISO_8859_1));
+    writePath(path);
     timeout.writeNumber(timeoutMillis);
     sent.writeNumber(sentMillis);
     if (isRetry) {
@@ -100,6 +100,16 @@ final class RequestFrameEncoder {
     writeInteger(TABLE_SIZE_UPDATE, 5, 0);
     writeInteger(TABLE_SIZE_UPDATE, 5, maxTableBytes);
     addedByteCount += DEFAULT_HEADER_TABLE_SIZE;
+  }
+
+  private void writePath(CharSequence path) {
+    int length = path.length();
+    writeInteger(0, 7, length);
+    int start = frame.position();
+    for (int index = 0; index < length; index++) {
+      frameBytes[start + index] = (byte) path.charAt(index);
+    }
+    frame.position(start + length);
   }
 
   private void writeString(byte[] text) {

@@ -4,6 +4,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.testbed.scenario.Demand;
 import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.Scenario;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -22,7 +23,6 @@ final class ArrivalSource {
   private final int index;
   private final double emptyBlockProbability;
   private final SplittableRandom random;
-  private int usedIdCount;
 
   /**
    * Creates a source.
@@ -38,9 +38,30 @@ final class ArrivalSource {
     random = new SplittableRandom(seed);
   }
 
-  /** Starts a block, and returns the number of arrivals in it, by Knuth's method. */
-  int drawArrivalCount() {
-    usedIdCount = 0;
+  /** Adds the arrivals of the next block. {@code positions} has room for {@link #ID_COUNT}. */
+  void drawArrivals(Scenario scenario, ArrivalBlock block, long[] positions) {
+    int count = drawArrivalCount();
+    for (int rank = 0; rank < count; rank++) {
+      positions[rank] = Integer.toUnsignedLong(random.nextInt());
+    }
+    if (count > 1) {
+      Arrays.sort(positions, 0, count);
+    }
+    for (int rank = 0; rank < count; rank++) {
+      int key = demand.keys().sampleKey(group, random);
+      int gateway = random.nextInt(scenario.topology().gateways());
+      boolean booking = random.nextDouble() < demand.bookingShare();
+      int rider = booking ? random.nextInt(scenario.workload().riders()) : ArrivalBlock.NO_RIDER;
+      int seat =
+          booking && random.nextBoolean()
+              ? random.nextInt(scenario.inventory().seats())
+              : BookSeat.ANY_SEAT;
+      block.addArrival(positions[rank], index * ID_COUNT + rank, key, gateway, rider, seat);
+    }
+  }
+
+  /** Draws from the Poisson distribution, by Knuth's method. */
+  private int drawArrivalCount() {
     int count = 0;
     for (double product = random.nextDouble();
         product > emptyBlockProbability && count < ID_COUNT;
@@ -48,24 +69,5 @@ final class ArrivalSource {
       count++;
     }
     return count;
-  }
-
-  /** Returns the position of an arrival in its block, as a uniform unsigned 32-bit value. */
-  long drawPosition() {
-    return Integer.toUnsignedLong(random.nextInt());
-  }
-
-  /** Draws the next arrival of the block whose request ids begin at {@code firstBlockId}. */
-  Arrival drawArrival(Scenario scenario, long firstBlockId, long timeNanos) {
-    int key = demand.keys().sampleKey(group, random);
-    int gateway = random.nextInt(scenario.topology().gateways());
-    boolean booking = random.nextDouble() < demand.bookingShare();
-    int rider = booking ? random.nextInt(scenario.workload().riders()) : 0;
-    int seat =
-        booking && random.nextBoolean()
-            ? random.nextInt(scenario.inventory().seats())
-            : BookSeat.ANY_SEAT;
-    long requestId = firstBlockId + (long) index * ID_COUNT + usedIdCount++;
-    return new Arrival(requestId, timeNanos, key, gateway, booking, rider, seat);
   }
 }

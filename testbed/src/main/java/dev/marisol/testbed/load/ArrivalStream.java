@@ -1,8 +1,6 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.testbed.scenario.OfferedLoad;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Arrivals are drawn on the axis of the integral of the total rate, whose unit is one expected
  * arrival. The axis is cut into blocks. For each block, each of the loop's {@link ArrivalSource}s
- * draws the positions of its arrivals, and one sort merges them. A position becomes a time through
- * the rate, which is constant within each slice of a millisecond. See journal/arrival-streams.md.
+ * draws its arrivals and their positions, and one sort merges them. A position becomes a time
+ * through the rate, which is constant within each slice of a millisecond. See
+ * journal/arrival-streams.md.
  */
 final class ArrivalStream {
   private static final long SLICE_NANOS = 1_000_000;
@@ -21,17 +20,13 @@ final class ArrivalStream {
   /** The expected arrivals of all generators in a block. Drawing a block delays the sender. */
   private static final int BLOCK_SIZE = 4096;
 
-  /** The bits of an element of {@link #block} that hold an index into {@link #sources}. */
-  private static final int INDEX_BITS = 31;
-
   private static final double POSITION_UNIT = BLOCK_SIZE * 0x1p-32;
 
   private final ArrivalSources allSources;
   private final OfferedLoad load;
   private final long seed;
-
-  /** The arrivals of the current block in ascending order, each a position and a source index. */
-  private final LongArrayList block = new LongArrayList();
+  private final ArrivalBlock block = new ArrivalBlock();
+  private final long[] sourcePositions = new long[ArrivalSource.ID_COUNT];
 
   private List<ArrivalSource> sources = List.of();
   private OfferedLoad.Level level;
@@ -60,14 +55,10 @@ final class ArrivalStream {
       double ratePerNano = level.rate() / 1e9;
       double sliceEndPosition = sliceStartPosition + ratePerNano * SLICE_NANOS;
       if (nextIndex < block.size()) {
-        long element = block.getLong(nextIndex);
-        double position = (double) (element >>> INDEX_BITS) * POSITION_UNIT;
+        double position = (double) block.getPosition(nextIndex) * POSITION_UNIT;
         if (position < sliceEndPosition) {
-          nextIndex++;
           long offsetNanos = (long) ((position - sliceStartPosition) / ratePerNano);
-          return sources
-              .get((int) element & Integer.MAX_VALUE)
-              .drawArrival(allSources.getScenario(), firstBlockId, sliceStartNanos + offsetNanos);
+          return block.createArrival(nextIndex++, firstBlockId, sliceStartNanos + offsetNanos);
         }
       }
       if (sliceEndPosition >= BLOCK_SIZE) {
@@ -105,13 +96,10 @@ final class ArrivalStream {
 
   private void drawBlock() {
     block.clear();
-    for (int index = 0; index < sources.size(); index++) {
-      ArrivalSource source = sources.get(index);
-      for (int count = source.drawArrivalCount(); count > 0; count--) {
-        block.add(source.drawPosition() << INDEX_BITS | index);
-      }
+    for (ArrivalSource source : sources) {
+      source.drawArrivals(allSources.getScenario(), block, sourcePositions);
     }
-    Arrays.sort(block.elements(), 0, block.size());
+    block.sortArrivals();
     nextIndex = 0;
   }
 }

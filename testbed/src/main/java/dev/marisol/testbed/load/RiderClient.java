@@ -43,6 +43,10 @@ final class RiderClient {
   private final AttemptRecorder recorder;
   private final long originNanos;
   private final long jitterSeed;
+
+  /** Saves a generator per retry where no draw affects a delay. */
+  private final SplittableRandom unusedRandom = new SplittableRandom(0);
+
   private final long earlyEndNanos;
   private final boolean hasKeyAffinity;
 
@@ -175,8 +179,10 @@ final class RiderClient {
         return;
       }
       var random =
-          new SplittableRandom(
-              HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount);
+          policy.hasRandomDelays()
+              ? new SplittableRandom(
+                  HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount)
+              : unusedRandom;
       scheduleAttempt(
           policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random),
           nowNanos);

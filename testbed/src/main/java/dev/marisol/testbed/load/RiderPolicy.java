@@ -42,6 +42,11 @@ record RiderPolicy(
         cooperative && controls.hasRiderFailover());
   }
 
+  /** Returns whether the result of {@link #drawRetryDelayNanos} can depend on its random draws. */
+  boolean hasRandomDelays() {
+    return failover || backoff.initialNanos() > 0;
+  }
+
   /** Returns the time from sending an attempt to its hedge, if it has one. */
   long getHedgeDelayNanos() {
     return (long) (HEDGE_SHARE * timeoutNanos);
