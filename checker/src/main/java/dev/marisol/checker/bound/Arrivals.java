@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 public final class Arrivals {
   private static final long NONE = Long.MAX_VALUE;
 
-  /** The bins of the reads and of the bookings that need one shard. */
-  record ShardDemand(IntArrayList firstReads, IntArrayList bookings) {}
+  /** The bins of the reads and of the bookings that need one shard. {@code uncommonFirstReads} follow a flush that has left out the edge caches. */
+  record ShardDemand(IntArrayList firstReads, IntArrayList uncommonFirstReads, IntArrayList bookings) {}
 
   /** The arrivals of one key that can be classified only once all of them are known. */
   private static final class KeyArrivals {
@@ -38,23 +38,33 @@ public final class Arrivals {
 
   final int[] readCounts;
   final int[] bookingCounts;
+
+  /** Those of {@link #readCounts} that need a booking node despite the edge caches. */
+  final int[] uncommonReadCounts;
+
   final List<ShardDemand> shards;
   long unreachableReads;
+  long unreachableUncommonReads;
   long unreachableBookings;
 
   private final LossBound chain;
   private final long timeoutNanos;
   private final Refills refills;
+  private final Refills uncommonRefills;
+  private final UncommonReads uncommonReads;
   private final Long2ObjectOpenHashMap<KeyArrivals> arrivalsByKey = new Long2ObjectOpenHashMap<>();
 
   Arrivals(LossBound chain) {
     this.chain = chain;
     timeoutNanos = chain.run.riderTimeoutNanos();
     readCounts = new int[chain.bins.count()];
+    uncommonReadCounts = new int[chain.bins.count()];
     refills = new Refills(chain.faults.listCompleteFlushes(chain.gatewayCaches), timeoutNanos);
+    uncommonRefills = new Refills(chain.faults.listCompleteFlushes(/* gatewayCaches= */ false), timeoutNanos);
+    uncommonReads = new UncommonReads(timeoutNanos);
     bookingCounts = new int[chain.bins.count()];
     shards =
-        Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList()))
+        Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList(), new IntArrayList()))
             .limit(chain.shardCount)
             .toList();
   }
@@ -64,8 +74,10 @@ public final class Arrivals {
     long arrivalNanos = first.arrivalNanos();
     long key = chain.getKey(first);
     KeyArrivals keyArrivals = null;
-    if (refills.hasFlushes() && !chain.isUncached(key)) {
-      refills.addRequest(key, first, !booking && isAnswerableRead(first));
+    // One list of flushes serves each key, so that no read is counted twice.
+    Refills keyRefills = chain.isUncommon(key) && !refills.hasFlushes() ? uncommonRefills : refills;
+    if (keyRefills.hasFlushes() && !chain.isUncached(key)) {
+      keyRefills.addRequest(key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
     }
     if (booking || chain.isUncached(key)) {
       keyArrivals = arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
@@ -83,6 +95,9 @@ public final class Arrivals {
       keyArrivals.blockedReads.add(arrivalNanos);
     } else {
       readCounts[chain.bins.getIndex(arrivalNanos)]++;
+      if (chain.isUncommon(key) && chain.limitsForwardedReads()) {
+        uncommonReads.addRead(key, arrivalNanos);
+      }
       if (keyArrivals != null) {
         keyArrivals.firstOpenReadNanos = Math.min(keyArrivals.firstOpenReadNanos, arrivalNanos);
       }
@@ -95,6 +110,20 @@ public final class Arrivals {
             <= first.arrivalNanos() + timeoutNanos;
   }
 
+  private boolean canForward(long arrivalNanos) {
+    return chain.routes.getForwardedRead().getArrival(arrivalNanos) <= arrivalNanos + timeoutNanos;
+  }
+
+  private void classifyUncommonRead(long arrivalNanos) {
+    int bin = chain.bins.getIndex(arrivalNanos);
+    if (canForward(arrivalNanos)) {
+      uncommonReadCounts[bin]++;
+    } else {
+      readCounts[bin]--;
+      unreachableUncommonReads++;
+    }
+  }
+
   /** Classifies the remaining requests. All requests of a key are in one history. */
   public void finishHistory() {
     for (KeyArrivals key : arrivalsByKey.values()) {
@@ -105,16 +134,23 @@ public final class Arrivals {
     refills.drainReads(
         (shard, arrivalNanos) ->
             shards.get(shard).firstReads().add(chain.bins.getIndex(arrivalNanos)));
+    uncommonRefills.drainReads(
+        (shard, arrivalNanos) ->
+            shards.get(shard).uncommonFirstReads().add(chain.bins.getIndex(arrivalNanos)));
+    uncommonReads.drainReads(this::classifyUncommonRead);
   }
 
   public void addAll(Arrivals other) {
     Arrays.setAll(readCounts, bin -> readCounts[bin] + other.readCounts[bin]);
+    Arrays.setAll(uncommonReadCounts, bin -> uncommonReadCounts[bin] + other.uncommonReadCounts[bin]);
     Arrays.setAll(bookingCounts, bin -> bookingCounts[bin] + other.bookingCounts[bin]);
     for (int shard = 0; shard < shards.size(); shard++) {
       shards.get(shard).firstReads().addAll(other.shards.get(shard).firstReads());
+      shards.get(shard).uncommonFirstReads().addAll(other.shards.get(shard).uncommonFirstReads());
       shards.get(shard).bookings().addAll(other.shards.get(shard).bookings());
     }
     unreachableReads += other.unreachableReads;
+    unreachableUncommonReads += other.unreachableUncommonReads;
     unreachableBookings += other.unreachableBookings;
   }
 

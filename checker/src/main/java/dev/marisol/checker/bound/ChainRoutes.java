@@ -35,6 +35,7 @@ final class ChainRoutes {
   private final Route ridersToBookingNodes;
   private final Route bookingNodesToRiders;
   private final Route cachedRead;
+  private final Route forwardedRead;
   private final List<Route> repliesByGateway;
   private final Route connection;
   private final List<ShardRoutes> shards;
@@ -48,10 +49,8 @@ final class ChainRoutes {
     gatewaysToRiders = sendReply(gateways, RIDER_LIST);
     ridersToBookingNodes = ridersToGateways.append(sendRequest(gateways, bookingNodes));
     bookingNodesToRiders = sendReply(bookingNodes, gateways).append(gatewaysToRiders);
-    cachedRead =
-        gatewayCaches
-            ? ridersToGateways.append(gatewaysToRiders)
-            : ridersToBookingNodes.append(bookingNodesToRiders);
+    forwardedRead = ridersToBookingNodes.append(bookingNodesToRiders);
+    cachedRead = gatewayCaches ? ridersToGateways.append(gatewaysToRiders) : forwardedRead;
     repliesByGateway =
         gateways.stream().<Route>map(node -> faults.createLink(node, RIDERS)).toList();
     connection =
@@ -72,6 +71,11 @@ final class ChainRoutes {
         shards.get(shard).proof().getArrival(arrivalNanos - run.maxStalenessNanos()));
   }
 
+  /** Returns the route from a rider to a booking node and back. */
+  Route getForwardedRead() {
+    return forwardedRead;
+  }
+
   long getQueryEnd(int shard, long arrivalNanos) {
     return shards.get(shard).query().getArrival(arrivalNanos);
   }
@@ -80,7 +84,7 @@ final class ChainRoutes {
   long getBookingEnd(int shard, long arrivalNanos, boolean needsStore) {
     return needsStore
         ? shards.get(shard).booking().getArrival(arrivalNanos)
-        : bookingNodesToRiders.getArrival(ridersToBookingNodes.getArrival(arrivalNanos));
+        : forwardedRead.getArrival(arrivalNanos);
   }
 
   /** Returns when a rider can first hear anything from the gateway at {@code tierIndex}. */

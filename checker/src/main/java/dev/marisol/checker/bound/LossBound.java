@@ -1,5 +1,6 @@
 package dev.marisol.checker.bound;
 
+import java.util.Arrays;
 import dev.marisol.checker.bound.Resource.Overload;
 import dev.marisol.checker.events.ChainModel;
 import dev.marisol.checker.events.Event;
@@ -19,7 +20,7 @@ import java.util.Optional;
  * can answer in time, plus those of the others that the scarcest resource cannot serve. The
  * assumptions are in docs/least-loss.md. Immutable.
  *
- * <p>Every request needs a gateway. Unless it is a read that an edge cache can hold, it also needs
+ * <p>Every request needs a gateway. Unless it is a read that an edge cache can answer (see {@link UncommonReads}), it also needs
  * a booking node and the links between them. A booking also needs a replica that reaches a majority
  * and their disks, unless its train may be sold out. A read needs a confirmed poll of its shard
  * within {@code max_staleness}, and an answer from that shard if no cache held its key at the
@@ -37,6 +38,8 @@ public final class LossBound {
 
   private final ChainModel model;
   private final BitSet uncachedKeys;
+  private final BitSet uncommonKeys;
+  private final List<Resource> bookingResources;
 
   private LossBound(RunEvents events, ChainModel model) {
     this.model = model;
@@ -54,6 +57,8 @@ public final class LossBound {
     routes = new ChainRoutes(run, faults, gatewayCaches);
     shardCount = run.countGroups(Tier.STORE);
     uncachedKeys = BitSet.valueOf(model.uncachedKeys());
+    uncommonKeys = BitSet.valueOf(model.uncommonKeys());
+    bookingResources = listResources(Tier.BOOKING, run.findNodes(Tier.BOOKING));
   }
 
   /** Returns empty for a user's service, a damaged log, or a log from before version 0.3.0. */
@@ -73,23 +78,29 @@ public final class LossBound {
   public RunResult.MinLoss computeLoss(Arrivals arrivals) {
     OverloadTable requests = new OverloadTable();
     OverloadTable bookings = new OverloadTable();
-    int[] noReads = new int[bins.count()];
-    for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING)) {
-      int[] reads = tier == Tier.BOOKING && gatewayCaches ? noReads : arrivals.readCounts;
-      for (Resource resource : listResources(tier, run.findNodes(tier))) {
-        requests.addAlternative(resource.findLostRequests(reads, arrivals.bookingCounts));
-        bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
+    for (Resource resource : listResources(Tier.GATEWAY, run.findNodes(Tier.GATEWAY))) {
+      requests.addAlternative(resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
+      bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
+    }
+    for (Resource resource : bookingResources) {
+      if (gatewayCaches) {
+        addOverloads(
+            requests, resource, new int[bins.count()], arrivals.uncommonReadCounts, arrivals.bookingCounts);
+      } else {
+        requests.addAlternative(resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
       }
+      bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
     }
     List<Overload> storeRequests = new ArrayList<>();
     List<Overload> storeBookings = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       int[] reads = countBins(arrivals.shards.get(shard).firstReads());
+      int[] uncommonReads = countBins(arrivals.shards.get(shard).uncommonFirstReads());
       int[] shardBookings = countBins(arrivals.shards.get(shard).bookings());
       OverloadTable ownRequests = new OverloadTable();
       OverloadTable ownBookings = new OverloadTable();
       for (Resource resource : listResources(Tier.STORE, run.findReplicas(shard))) {
-        ownRequests.addAlternative(resource.findLostRequests(reads, shardBookings));
+        addOverloads(ownRequests, resource, reads, uncommonReads, shardBookings);
         ownBookings.addAlternative(resource.findLostBookings(shardBookings));
       }
       storeRequests.addAll(ownRequests.mergeOverloads());
@@ -98,8 +109,10 @@ public final class LossBound {
     requests.addAlternative(storeRequests);
     bookings.addAlternative(storeBookings);
     long lostBookings = bookings.sumLosses();
+    double uncommonCount = (double) arrivals.unreachableUncommonReads;
     return new RunResult.MinLoss(
         arrivals.unreachableReads
+            + (long) Math.max(0, uncommonCount - UncommonReads.getAllowance(uncommonCount))
             + arrivals.unreachableBookings
             + Math.max(lostBookings, requests.sumLosses()),
         arrivals.unreachableBookings + lostBookings);
@@ -111,6 +124,27 @@ public final class LossBound {
 
   boolean isUncached(long key) {
     return key < uncachedKeys.length() && uncachedKeys.get((int) key);
+  }
+
+  boolean isUncommon(long key) {
+    return key < uncommonKeys.length() && uncommonKeys.get((int) key);
+  }
+
+  /** Returns whether a read can be lost on the way to a booking node, or for lack of its capacity. */
+  boolean limitsForwardedReads() {
+    return !bookingResources.isEmpty() || !routes.getForwardedRead().isInstant();
+  }
+
+  /** Adds the bound without {@code uncommonReads}, and the one with them less their allowance. */
+  private static void addOverloads(
+      OverloadTable table, Resource resource, int[] reads, int[] uncommonReads, int[] bookings) {
+    table.addAlternative(resource.findLostRequests(reads, bookings));
+    if (Arrays.stream(uncommonReads).anyMatch(count -> count > 0)) {
+      int[] allReads = new int[reads.length];
+      Arrays.setAll(allReads, bin -> reads[bin] + uncommonReads[bin]);
+      table.addAlternative(
+          UncommonReads.subtractAllowances(resource.findLostRequests(allReads, bookings), uncommonReads));
+    }
   }
 
   private List<Resource> listResources(Tier tier, List<Integer> nodes) {

@@ -128,9 +128,9 @@ public record EventLog(
       parser.skipChildren();
       while (parser.nextToken() != null) {
         Event event =
-            formatVersion == 1
+            formatVersion < EventLogFormat.VERSION
                 ? EVENT_READER.readValue(
-                    EventLogFormat.upgradeEvent(EventLogFormat.MAPPER.readTree(parser)))
+                    EventLogFormat.upgradeEvent(EventLogFormat.MAPPER.readTree(parser), formatVersion))
                 : EVENT_READER.readValue(parser);
         consumer.accept(validateEvent(event));
       }

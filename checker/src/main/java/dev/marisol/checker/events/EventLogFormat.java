@@ -72,11 +72,14 @@ final class EventLogFormat {
     }
   }
 
-  /** Gives an event of version 1 the fields that were added since. */
-  static JsonNode upgradeEvent(JsonNode event) {
-    if (event instanceof ObjectNode fields
+  /** Gives an event of {@code version} the fields that were added since. */
+  static JsonNode upgradeEvent(JsonNode event, int version) {
+    if (version < 2 && event instanceof ObjectNode fields
         && event.path("event").asText().equals("fault_started")) {
       fields.putArray("from_nodes");
+    }
+    if (event.path("model") instanceof ObjectNode model && !model.has("uncommon_keys")) {
+      model.put("uncommon_keys", "");
     }
     return event;
   }

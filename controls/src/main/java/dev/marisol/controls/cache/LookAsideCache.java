@@ -108,8 +108,22 @@ public final class LookAsideCache<K, V> {
    */
   public CompletableFuture<CacheEntry<V>> getAsync(K key, RequestContext context) {
     Objects.requireNonNull(key, "key");
-    int requestCount =
-        popularity == null ? LoadRanker.UNCOUNTED : popularity.recordRequest(key.hashCode());
+    return getAsync(
+        key,
+        context,
+        popularity == null ? LoadRanker.UNCOUNTED : popularity.recordRequest(key.hashCode()));
+  }
+
+  /**
+   * As {@link #getAsync(Object, RequestContext)}, for a caller that counts the requests itself. A
+   * load is ranked by {@code requestCount}, or keeps the priority of {@code context} if that is 0.
+   */
+  public CompletableFuture<CacheEntry<V>> getAsync(
+      K key, RequestContext context, int requestCount) {
+    Objects.requireNonNull(key, "key");
+    if (requestCount < 0) {
+      throw new IllegalArgumentException("requestCount must not be negative, got " + requestCount);
+    }
     if (!(shared.store() instanceof NearCacheStore<K, V> stores)) {
       return startRead(
           key, context, requestCount, readContext -> shared.store().get(key, readContext));

@@ -75,6 +75,11 @@ public final class PopularityEstimator {
     return Math.min(counters[getFirstIndex(hash)], counters[getSecondIndex(hash)]);
   }
 
+  /** Returns the number of recent requests, which is halved together with the counts. */
+  public int getTotalCount() {
+    return totalCount;
+  }
+
   /** Returns the distribution of recent requests over their keys. */
   public List<KeyGroup> listKeyGroups() {
     return histogram.listGroups();

@@ -17,24 +17,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
 public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop)
-    implements RequestHandler {
+{
   /** Receives the refusal of a read, and whether a load for it may have reached the source. */
   @FunctionalInterface
   public interface RefusalListener {
     void onRefused(Refusal refusal, boolean wasSent);
   }
 
-  @Override
-  public void handle(Message request, RequestContext context, Responder responder) {
-    readValue(request, context, responder, (refusal, wasSent) -> responder.reply(refusal));
+  /** Answers a read of {@code key}, whose load is ranked by {@code readCount}. */
+  public void readValue(int key, int readCount, RequestContext context, Responder responder) {
+    readValue(key, readCount, context, responder, (refusal, wasSent) -> responder.reply(refusal));
   }
 
-  /** As {@link #handle}, but passes a refusal to {@code listener} instead of {@code responder}. */
+  /** Passes a refusal to {@code listener} instead of {@code responder}. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void readValue(
-      Message request, RequestContext context, Responder responder, RefusalListener listener) {
+      int key, int readCount, RequestContext context, Responder responder, RefusalListener listener) {
     CompletableFuture<CacheEntry<SeatSnapshot>> read =
-        cache.getAsync(((ReadAvailability) request).key(), context);
+        cache.getAsync(key, context, readCount);
     if (read.isDone() && !read.isCompletedExceptionally()) {
       responder.reply(SeatSnapshot.of(read.join()));
       return;

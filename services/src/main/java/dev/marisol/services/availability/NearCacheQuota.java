@@ -32,7 +32,7 @@ public final class NearCacheQuota {
     maxEntriesPerCacheNode = layout.settings().cache().maxEntries();
     KeyRouter router = KeyRouter.createInitial(topology);
     sharedRanges = router.computeSharedRanges(bookingIndex);
-    hashShare = getHashShare(router);
+    hashShare = findHashShare(router);
   }
 
   /**
@@ -46,7 +46,7 @@ public final class NearCacheQuota {
             * maxEntriesPerCacheNode
             * router.listServingNodes(Tier.CACHE).size();
     sharedRanges = router.computeSharedRanges(bookingIndex);
-    hashShare = getHashShare(router);
+    hashShare = findHashShare(router);
     reset((int) (hashShare * Math.min(tierEntryCount, maxTierEntryCount)));
   }
 
@@ -72,6 +72,11 @@ public final class NearCacheQuota {
     }
   }
 
+  /** Returns the share of all keys whose home is this node. */
+  public double getHashShare() {
+    return hashShare;
+  }
+
   public int getMaxEntries() {
     return Math.max(minEntryCount, (int) (CacheLayout.NEAR_SHARE * rangeEntryCount));
   }
@@ -83,7 +88,7 @@ public final class NearCacheQuota {
     minEntryCount = entryCount;
   }
 
-  private double getHashShare(KeyRouter router) {
+  private double findHashShare(KeyRouter router) {
     return router.getMembership().bookingNodes().ranges().getShare(bookingIndex);
   }
 }

@@ -82,12 +82,12 @@ final class AvailabilityReader implements RequestHandler {
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     int key = ((ReadAvailability) request).key();
-    local.recordRead(key);
+    int readCount = local.recordRead((ReadAvailability) request);
     // A read that shares the lookup of a repeated one must not then wait for a second lookup.
     if (downstream.prefersStore(key) && !repeatCounts.containsKey(key)) {
-      readStoreFirst((ReadAvailability) request, context, responder);
+      readStoreFirst(key, readCount, context, responder);
     } else {
-      handler.handle(request, context, responder);
+      handler.readValue(key, readCount, context, responder);
     }
   }
 
@@ -96,36 +96,33 @@ final class AvailabilityReader implements RequestHandler {
    * lengthens the queue of a saturated link. See journal/lost-hosts.md.
    */
   private void readStoreFirst(
-      ReadAvailability request, RequestContext context, Responder responder) {
+      int key, int readCount, RequestContext context, Responder responder) {
     CacheHandler.RefusalListener listener =
         (refusal, wasSent) ->
             loop.execute(
                 () -> {
                   if (wasSent) {
-                    retryRead(request, context, responder, refusal);
+                    retryRead(key, readCount, context, responder, refusal);
                   } else {
-                    repeatRead(request, context, responder);
+                    repeatRead(key, readCount, context, responder);
                   }
                 });
     local
         .getCacheTier()
-        .runBypassed(() -> handler.readValue(request, context, responder, listener));
+        .runBypassed(() -> handler.readValue(key, readCount, context, responder, listener));
   }
 
   /** A denied retry is {@code NOT_FORWARDED}, which a gateway would repeat as a first attempt. */
   private void retryRead(
-      ReadAvailability request, RequestContext context, Responder responder, Refusal firstRefusal) {
-    repeatRead(
-        request,
+      int key, int readCount, RequestContext context, Responder responder, Refusal firstRefusal) {
+    repeatRead(key, readCount,
         context.asRetry(),
         reply -> responder.reply(reply == Refusal.NOT_FORWARDED ? firstRefusal : reply));
   }
 
-  private void repeatRead(ReadAvailability request, RequestContext context, Responder responder) {
-    int key = request.key();
+  private void repeatRead(int key, int readCount, RequestContext context, Responder responder) {
     repeatCounts.addTo(key, 1);
-    handler.handle(
-        request,
+    handler.readValue(key, readCount,
         context,
         reply -> {
           if (repeatCounts.addTo(key, -1) == 1) {

@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -95,8 +96,7 @@ final class LocalCaches implements CacheHolder {
   LookAsideCacheBuilder<Integer, SeatSnapshot> createBuilder(
       CacheLoader<Integer, SeatSnapshot> loader) {
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
-        LookAsideCache.builder(cacheTier, loader)
-            .popularity(controls.ranksLoads() ? popularity : null);
+        LookAsideCache.builder(cacheTier, loader).popularity(null);
     if (controls.hasFallback()) {
       builder.fallback(handoff);
     }
@@ -131,11 +131,21 @@ final class LocalCaches implements CacheHolder {
     return cacheTier;
   }
 
-  /** Counts a read for the near cache, unless the builder's cache does so to rank its loads. */
-  void recordRead(int key) {
-    if (controls.hasNearCache() && !controls.ranksLoads()) {
-      popularity.recordRequest(key);
+  /**
+   * Counts {@code read}, and returns the count by which to rank its load, or 0 if loads are not
+   * ranked. That count includes the reads that the edge caches answered. The stored count does not,
+   * so that the near cache keeps other keys than they do.
+   */
+  int recordRead(ReadAvailability read) {
+    int count = controls.countsReads() ? popularity.recordRequest(read.key()) : 0;
+    if (!controls.ranksLoads()) {
+      return 0;
     }
+    // This node gets all forwarded reads of its keys, or else a sample of those of all keys.
+    double keyShare = controls.hasKeyAffinity() ? quota.getHashShare() : 1;
+    return read.edgeShare() == 0 || keyShare == 0
+        ? count
+        : Math.max(count, (int) (read.edgeShare() / keyShare * popularity.getTotalCount()));
   }
 
   /** Without key affinity the nodes would count the same keys, so none reports any. */

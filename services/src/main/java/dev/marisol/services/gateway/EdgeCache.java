@@ -43,7 +43,7 @@ final class EdgeCache implements RequestHandler, CacheHolder {
   private final EventLoop loop;
   private final Metrics metrics;
   private final RequestHandler bookingTier;
-  private final PopularityEstimator popularity;
+  private final EdgePopularity popularity;
   private final AvailabilityTable table;
   private final ReadCoalescer misses;
   private final long preferredAgeNanos;
@@ -68,10 +68,10 @@ final class EdgeCache implements RequestHandler, CacheHolder {
     this.loop = loop;
     this.metrics = metrics;
     this.bookingTier = bookingTier;
-    popularity = new PopularityEstimator(layout.countTrackedKeys(Tier.GATEWAY));
+    popularity = new EdgePopularity(layout);
     table =
         new AvailabilityTable(
-            settings, loop, feeds, FrequencyEviction.withoutWindow(maxEntryCount, popularity));
+            settings, loop, feeds, FrequencyEviction.withoutWindow(maxEntryCount, popularity.getEstimator()));
     misses = new ReadCoalescer(forwarder, this::storeReply, metrics);
     preferredAgeNanos =
         (long) (PREFERRED_AGE_SHARE * (double) settings.cache().maxStalenessNanos());
@@ -83,19 +83,19 @@ final class EdgeCache implements RequestHandler, CacheHolder {
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     ReadAvailability read = (ReadAvailability) request;
-    popularity.recordRequest(read.key());
+    popularity.recordRead(read.key());
     SeatSnapshot entry = table.peekValue(read.key());
     if (entry == null) {
-      misses.forwardRead(read, context, responder);
+      forwardRead(read, context, responder);
       return;
     }
     long nowNanos = loop.nanoTime();
     long waitNanos = nowNanos - context.deadline().getStartNanos();
     boolean isExpired = nowNanos - entry.expiresAtNanos() >= 0;
     if (isExpired && !servesExpiredEntries) {
-      misses.forwardRead(read, context, responder);
+      forwardRead(read, context, responder);
     } else if (nowNanos - entry.currentAtNanos() + waitNanos > preferredAgeNanos) {
-      misses.forwardRead(read, context, reply -> responder.reply(selectReply(read.key(), reply)));
+      forwardRead(read, context, reply -> responder.reply(selectReply(read.key(), reply)));
     } else {
       // A booking node counts a refresh as a hit or a miss, in place of the read that causes it.
       if (isExpired && !context.isRetry()) {
@@ -109,8 +109,12 @@ final class EdgeCache implements RequestHandler, CacheHolder {
 
   @Override
   public void resetCaches(WarmState state) {
-    state.restoreCounts(popularity);
+    popularity.restoreCounts(state);
     table.reset(state);
+  }
+
+  private void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {
+    misses.forwardRead(popularity.recordForwardedRead(read), context, responder);
   }
 
   /** No rider waits for a refresh, so the booking tier sheds it before any read. */

@@ -70,8 +70,8 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(SeatSnapshot.class, ProtocolCodec::writeSnapshot, ProtocolCodec::readSnapshot),
     new Format<>(
         ReadAvailability.class,
-        (message, output) -> output.writeInt(message.key()),
-        input -> new ReadAvailability(input.readInt())),
+        (message, output) -> output.writeInt(message.key()).writeFloat(message.edgeShare()),
+        input -> new ReadAvailability(input.readInt(), input.readFloat())),
     new Format<>(
         Get.class,
         (message, output) -> output.writeInt(message.key()),

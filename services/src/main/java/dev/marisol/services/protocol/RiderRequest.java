@@ -9,8 +9,17 @@ public sealed interface RiderRequest extends Message {
   /** Returns the (train, day) pair, as {@code Inventory.getKey} numbers it. */
   int key();
 
-  /** Answered by {@link SeatSnapshot} ({@link Availability} at a gateway) or {@link Refusal}. */
-  record ReadAvailability(int key) implements RiderRequest {}
+  /**
+   * Answered by {@link SeatSnapshot} ({@link Availability} at a gateway) or {@link Refusal}.
+   *
+   * @param edgeShare the recent reads of {@code key} at a gateway, those that its edge cache
+   *     answered included, divided by all reads that the gateway forwarded; 0 if it is not reported
+   */
+  record ReadAvailability(int key, float edgeShare) implements RiderRequest {
+    public ReadAvailability(int key) {
+      this(key, 0);
+    }
+  }
 
   /**
    * Answered by {@link BookingResult} or {@link Refusal}. Idempotent by {@code key} and {@code

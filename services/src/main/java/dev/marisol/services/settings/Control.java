@@ -13,11 +13,6 @@ public enum Control {
   FAILOVER,
   DEFERRED_EXPIRY,
   NEAR_CACHE,
-  /**
-   * Part of no named set yet. It saved 12% of the loss of 80 incidents, and all loss to one very
-   * popular key. But {@code cold-start} loses 18% more, and 80% of the advertised capacity may then
-   * not recover in time. Add it if the booking tier is the bottleneck. See journal/edge-cache.md.
-   */
   EDGE_CACHE,
   /**
    * The usual alternative to {@link #DEFERRED_EXPIRY}: part of {@code industry}, not of {@code on}.

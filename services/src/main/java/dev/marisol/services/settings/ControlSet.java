@@ -21,7 +21,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
   public static final ControlSet ON =
       new ControlSet(
           "on",
-          EnumSet.complementOf(EnumSet.of(Control.EDGE_CACHE, Control.STALE_WHILE_REVALIDATE)),
+          EnumSet.complementOf(EnumSet.of(Control.STALE_WHILE_REVALIDATE)),
           null);
 
   /** The baseline of standard overload controls; see docs/peers.md. */
@@ -34,6 +34,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
               Control.COALESCING,
               Control.FAILOVER,
               Control.NEAR_CACHE,
+              Control.EDGE_CACHE,
               Control.STALE_WHILE_REVALIDATE),
           PeerLimiter.RESILIENCE4J);
 

@@ -81,10 +81,12 @@ public final class ChainModels {
       Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
     Scenario.Calls rider = scenario.rider().calls();
+    boolean hasGatewayCaches = hasGatewayCaches(scenario, controls);
     return new ChainModel(
         scenario.inventory().days(),
         findUncachedKeys(scenario, preload).toByteArray(),
-        hasGatewayCaches(scenario, controls),
+        hasGatewayCaches,
+        hasGatewayCaches ? UncommonKeys.findKeys(scenario).toByteArray() : new byte[0],
         faultLagNanos,
         startupNanos,
         Math.min(

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.chain;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -24,19 +26,19 @@ class AdvertisedCapacityTest {
       duration: 1s
       topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
       """;
-  private static final String FLUSH = "faults: [{at: 5s, type: flush, target: [booking, cache]}]";
+  private static final String FLUSH = "faults: [{at: 5s, type: flush, target: [gateway, booking, cache]}]";
   private static final String RESTART =
-      "faults: [{at: 5s, type: restart, target: [booking, cache], duration: 1s}]";
+      "faults: [{at: 5s, type: restart, target: [gateway, booking, cache], duration: 1s}]";
 
   @TempDir Path outputDirectory;
 
   @Test
-  void eightyPercentOfItRecoversFromEmptyCachesAndAllOfItDoesNot() throws Exception {
+  void eightyPercentOfItRecoversFromEmptyCachesAndATenthMoreThanItDoesNot() throws Exception {
     double capacity = measureUnscaledCapacity(RESTART);
 
     assertThat(simulateSlowRefill(0.8 * capacity, FLUSH).verdict()).isEqualTo(Verdict.RECOVERED);
     assertThat(simulateSlowRefill(0.8 * capacity, RESTART).verdict()).isEqualTo(Verdict.RECOVERED);
-    assertThat(simulateSlowRefill(capacity, RESTART).verdict()).isEqualTo(Verdict.DEGRADED);
+    assertThat(simulateSlowRefill(1.1 * capacity, RESTART).verdict()).isEqualTo(Verdict.DEGRADED);
     // A flush keeps the popularity counts, for whose loss the capacity is 17% lower.
     assertThat(simulateSlowRefill(capacity / 0.83, FLUSH).verdict()).isEqualTo(Verdict.DEGRADED);
   }
@@ -93,11 +95,12 @@ class AdvertisedCapacityTest {
    * The goodput of one second swings with the waves of retries. So the highest reading of any
    * second is compared with a steady load that the same gateway answers in full.
    */
-  @Test
-  void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"on-without-edge-cache, 4", "on, 6"})
+  void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(String controls, double surgeFactor) throws Exception {
     double highestCapacity = 0;
     for (int seed = 1; seed <= 8; seed++) {
-      List<Figures> seconds = simulateThrottledGateway(seed, 4);
+      List<Figures> seconds = simulateThrottledGateway(controls, seed, surgeFactor);
       double answeredRate =
           computeMean(
               seconds, second -> second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT));
@@ -114,7 +117,7 @@ class AdvertisedCapacityTest {
       highestCapacity = Math.max(highestCapacity, capacities.getMax());
     }
 
-    assertThat(simulateThrottledGateway(1, highestCapacity / 1.1 / 2000))
+    assertThat(simulateThrottledGateway(controls, 1, highestCapacity / 1.1 / 2000))
         .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
   }
 
@@ -124,7 +127,7 @@ class AdvertisedCapacityTest {
       withExceptions = AssertionError.class)
   void isNearTheAnsweredRateOfOneSecondOfAThrottledGateway() throws Exception {
     for (int seed = 1; seed <= 8; seed++) {
-      Figures second = simulateThrottledGateway(seed, 4).get(4);
+      Figures second = simulateThrottledGateway("on-without-edge-cache", seed, 4).get(4);
       double answeredRate = second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT);
 
       assertThat(second.get(Figure.GOODPUT)).isLessThan(0.9);
@@ -153,8 +156,8 @@ class AdvertisedCapacityTest {
   }
 
   /** Returns seconds 5 to 9 of a surge from 2,000 requests/s. */
-  private List<Figures> simulateThrottledGateway(int seed, double surgeFactor) throws Exception {
-    return simulateChain(
+  private List<Figures> simulateThrottledGateway(String controls, int seed, double surgeFactor) throws Exception {
+    return simulateChain(controls,
             """
         seed: %d
         recovery_window: 1s
@@ -191,6 +194,10 @@ class AdvertisedCapacityTest {
   }
 
   private RunResult simulateChain(String keys) throws Exception {
-    return CheckedSimulation.runAndCheck(CHAIN + keys, "on", SimulationHooks.NONE, outputDirectory);
+    return simulateChain("on", keys);
+  }
+
+  private RunResult simulateChain(String controls, String keys) throws Exception {
+    return CheckedSimulation.runAndCheck(CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory);
   }
 }

@@ -211,7 +211,7 @@ class AvoidableLossTest {
         store: {capacity: 400}
         faults:
           - {at: 5s, type: slowdown, target: store, factor: 8, duration: 10s}
-          - {at: 7s, type: flush, target: [cache, booking]}
+          - {at: 7s, type: flush, target: [gateway, cache, booking]}
         """);
 
     assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.6);
@@ -234,7 +234,7 @@ class AvoidableLossTest {
         workload: {rate: 1000, booking_share: 0, train_skew: 0, day_skew: 0}
         store: {capacity: 200}
         faults:
-          - {at: 5s, type: flush, target: [cache, booking]}
+          - {at: 5s, type: flush, target: [gateway, cache, booking]}
         """);
 
     assertThat(requireNonNull(result.minLoss()).lostRequests()).isPositive();
@@ -259,13 +259,13 @@ class AvoidableLossTest {
     assertThat(result.loss().lostBookings()).isZero();
   }
 
-  /** The gateway needs 0.1 cores before the fault. */
+  /** The gateway needs 0.1 cores before the fault, if it forwards every read. */
   @Test
   @ExpectedToFail(
       value = "Riders hedge every request, which doubles the gateway's load",
       withExceptions = AssertionError.class)
   void uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls() throws Exception {
-    assertLossWithinBaseline(
+    assertLossWithinBaseline("on-without-edge-cache",
         """
         duration: 1s
         recovery_window: 10s
@@ -280,7 +280,11 @@ class AvoidableLossTest {
 
   /** Applies the tolerance of {@code marisol search}. */
   private void assertLossWithinBaseline(String yaml) throws Exception {
-    assertThat((double) simulateChain("on", yaml).loss().lostRequests())
+    assertLossWithinBaseline("on", yaml);
+  }
+
+  private void assertLossWithinBaseline(String controls, String yaml) throws Exception {
+    assertThat((double) simulateChain(controls, yaml).loss().lostRequests())
         .isLessThanOrEqualTo(1.1 * simulateChain("off", yaml).loss().lostRequests() + 50);
   }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @SlowSimulation
 class EdgeCacheTest {
-  private static final String WITH_EDGE_CACHE = "on-with-edge-cache";
+  private static final String WITHOUT_EDGE_CACHE = "on-without-edge-cache";
   private static final String CHAIN =
       """
       scale: 0.05
@@ -43,8 +43,19 @@ class EdgeCacheTest {
         """;
     String yaml = CHAIN.replaceAll("topology.*\n", "") + keys;
 
-    assertThat(simulate(yaml, "on").loss().lostRequests()).isGreaterThan(200);
-    assertThat(simulate(yaml, WITH_EDGE_CACHE).loss().lostRequests()).isZero();
+    assertThat(simulate(yaml, WITHOUT_EDGE_CACHE).loss().lostRequests()).isGreaterThan(200);
+    assertThat(simulate(yaml, "on").loss().lostRequests()).isZero();
+  }
+
+  /** Booking nodes have no counts for the keys of the edge caches, but must load those first. */
+  @Test
+  void losesNoMoreThanWithoutItWhenEveryCacheIsEmptied() throws Exception {
+    String yaml =
+        CHAIN.replace("recovery_window: 2s", "recovery_window: 20s")
+            + "faults: [{at: 2s, type: flush, target: [gateway, booking, cache]}]";
+
+    assertThat((double) simulate(yaml, "on").loss().lostRequests())
+        .isLessThan(1.05 * (double) simulate(yaml, WITHOUT_EDGE_CACHE).loss().lostRequests());
   }
 
   /** The first tier holds all 8,400 keys, and the second evicts at 4,500. */
@@ -53,8 +64,8 @@ class EdgeCacheTest {
   void keepsItsBudgetAndLeavesTheStoreAndTheNearCacheAsTheyWere(String cache, int maxEntryCount)
       throws Exception {
     String yaml = CHAIN.replace("duration: 1s", "duration: 15s") + "cache: " + cache;
-    Figures without = simulate(yaml, "on").periods().preTrigger();
-    Figures with = simulate(yaml, WITH_EDGE_CACHE).periods().preTrigger();
+    Figures without = simulate(yaml, WITHOUT_EDGE_CACHE).periods().preTrigger();
+    Figures with = simulate(yaml, "on").periods().preTrigger();
 
     assertThat(without.get(Figure.EDGE_CACHE_ENTRIES)).isZero();
     assertThat(with.get(Figure.EDGE_CACHE_ENTRIES)).isEqualTo(maxEntryCount);
@@ -74,7 +85,7 @@ class EdgeCacheTest {
                 cache: {max_entries: 200000}
                 faults: [{at: 2s, type: pause, target: booking, duration: 5s}]
                 """,
-            WITH_EDGE_CACHE);
+            "on");
 
     assertThat(result.timeline().get(5).get(Figure.GOODPUT)).isGreaterThan(0.5);
     assertThat(result.getPromise(Promise.STALENESS).status()).isEqualTo(PromiseStatus.PASS);
@@ -100,7 +111,7 @@ class EdgeCacheTest {
                 faults: [{at: 2s, %s, duration: 4s}]
                 """
                     .formatted(fault),
-            WITH_EDGE_CACHE);
+            "on");
 
     assertThat(result.getPromise(Promise.STALENESS).status()).isEqualTo(PromiseStatus.PASS);
   }
@@ -111,7 +122,7 @@ class EdgeCacheTest {
         simulate(
                 CHAIN
                     + "control_parameters: {near_cache.gateway_share: 0.4, failover.gateway_cache: true}",
-                "on")
+                WITHOUT_EDGE_CACHE)
             .timeline()
             .get(0);
 

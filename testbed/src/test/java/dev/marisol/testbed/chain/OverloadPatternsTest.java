@@ -40,7 +40,7 @@ class OverloadPatternsTest {
             faults: [{at: 3s, type: surge, factor: 2.3, duration: 4s}]
             """
                 .formatted(hasChangeFeed),
-            "on-with-edge-cache");
+            "on");
 
     assertThat(result.loss().lostRequests()).isZero();
   }

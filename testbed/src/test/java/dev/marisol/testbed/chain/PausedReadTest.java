@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Pauses one node for 5 s before each of a series of consecutive clock readings, while seats are
@@ -42,18 +42,18 @@ class PausedReadTest {
   @TempDir Path outputDirectory;
 
   @ParameterizedTest
-  @EnumSource(names = {"BOOKING", "CACHE"})
-  void pauseNeverMakesASeatMapLookFresh(Tier tier) throws Exception {
-    assertThat(listVerdicts(tier, UnaryOperator.identity())).containsOnly(PromiseStatus.PASS);
+  @CsvSource({"GATEWAY, on", "BOOKING, on-without-edge-cache", "CACHE, on-without-edge-cache"})
+  void pauseNeverMakesASeatMapLookFresh(Tier tier, String controls) throws Exception {
+    assertThat(listVerdicts(tier, controls, UnaryOperator.identity())).containsOnly(PromiseStatus.PASS);
   }
 
   @Test
   void findsAnAgeThatIsSubtractedFromALaterReading() throws Exception {
-    assertThat(listVerdicts(Tier.BOOKING, PlantedBugs::subtractAgeFromLaterReading))
+    assertThat(listVerdicts(Tier.BOOKING, "on-without-edge-cache", PlantedBugs::subtractAgeFromLaterReading))
         .contains(PromiseStatus.FAIL);
   }
 
-  private List<PromiseStatus> listVerdicts(Tier tier, UnaryOperator<Environment> bug)
+  private List<PromiseStatus> listVerdicts(Tier tier, String controls, UnaryOperator<Environment> bug)
       throws Exception {
     // After either fault the node stores every seat map that it receives.
     String scenario =
@@ -83,7 +83,7 @@ class PausedReadTest {
             }
           };
       verdicts.add(
-          CheckedSimulation.runAndCheck(scenario, "on", hooks, outputDirectory)
+          CheckedSimulation.runAndCheck(scenario, controls, hooks, outputDirectory)
               .getPromise(Promise.STALENESS)
               .status());
     }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,8 +80,9 @@ class RetryIncidentsTest {
   }
 
   /** Riders send all their attempts, and the gateways must not multiply them. */
-  @Test
-  void gatewaysAddFewAttemptsInAnOutageOfEveryRequest() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"on-without-edge-cache, 5000, 1", "on, 2000, 0.3"})
+  void gatewaysAddFewAttemptsInAnOutageOfEveryRequest(String controls, long minLostRequests, double minForwardedShare) throws Exception {
     AtomicLong callCount = new AtomicLong();
     SimulationHooks countingHooks =
         new SimulationHooks() {
@@ -102,12 +104,12 @@ class RetryIncidentsTest {
         booking: {cpu: 4}
         faults: [{at: 5s, type: error, target: booking, share: 1, duration: 8s}]
         """,
-            countingHooks);
+            controls, countingHooks);
 
-    assertThat(result.loss().lostRequests()).isGreaterThan(5000);
+    assertThat(result.loss().lostRequests()).isGreaterThan(minLostRequests);
     assertThat((double) callCount.get())
         .isBetween(
-            (double) result.loss().requestCount(), 1.1 * (double) result.loss().attemptCount());
+            minForwardedShare * (double) result.loss().requestCount(), 1.1 * (double) result.loss().attemptCount());
   }
 
   /** Riders share no state, so none can know that the gateways have been silent for others. */
@@ -139,14 +141,14 @@ class RetryIncidentsTest {
   }
 
   private RunResult runAndAssertPromises(String scenarioYaml) throws Exception {
-    return runAndAssertPromises(scenarioYaml, SimulationHooks.NONE);
+    return runAndAssertPromises(scenarioYaml, "on", SimulationHooks.NONE);
   }
 
-  private RunResult runAndAssertPromises(String scenarioYaml, SimulationHooks hooks)
+  private RunResult runAndAssertPromises(String scenarioYaml, String controls, SimulationHooks hooks)
       throws Exception {
     RunResult result =
         CheckedSimulation.runAndCheck(
-            scenarioYaml + "duration: 1s\nrecovery_window: 3s", "on", hooks, outputDirectory);
+            scenarioYaml + "duration: 1s\nrecovery_window: 3s", controls, hooks, outputDirectory);
     for (Promise promise : Promise.values()) {
       assertThat(result.getPromise(promise).status())
           .as("%s", result.getPromise(promise))

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.search;
 
+import dev.marisol.services.settings.Control;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LeastLossTest {
   /** With deadlines alone the chain is nearest to the queue that the bound computes. */
   private static final List<String> CONTROL_SETS =
-      List.of("on", "off", "industry", "off-with-deadlines+deferred-expiry+retry-budget");
+      List.of("on", "off", "industry", "on-without-edge-cache", "off-with-deadlines+deferred-expiry+retry-budget");
 
   private static final String CHAIN =
       """
@@ -70,6 +71,7 @@ class LeastLossTest {
             EnumSet.allOf(FaultPattern.class));
     Incident incident = generator.drawIncident(seed);
     List<RunResult.MinLoss> bounds = new ArrayList<>();
+    List<RunResult.MinLoss> edgeCacheBounds = new ArrayList<>();
 
     for (String controls : CONTROL_SETS) {
       RunResult result = simulate(generator.createDocument(incident), controls);
@@ -80,12 +82,15 @@ class LeastLossTest {
       assertThat(result.loss().lostBookings())
           .as("%s with %s", controls, incident)
           .isGreaterThanOrEqualTo(bound.lostBookings());
-      bounds.add(bound);
+      (ControlSet.parse(controls).has(Control.EDGE_CACHE) ? edgeCacheBounds : bounds).add(bound);
     }
 
     // Which replica a role names depends on the controls.
     if (!incident.formatFaults().toString().matches(".*-(leader|follower).*")) {
       assertThat(bounds).as("%s", incident).containsOnly(bounds.get(0));
+      assertThat(edgeCacheBounds).as("%s", incident).containsOnly(edgeCacheBounds.get(0));
+      assertThat(edgeCacheBounds.get(0).lostRequests()).isLessThanOrEqualTo(bounds.get(0).lostRequests());
+      assertThat(edgeCacheBounds.get(0).lostBookings()).isEqualTo(bounds.get(0).lostBookings());
     }
   }
 
@@ -119,11 +124,53 @@ class LeastLossTest {
       document = document.withValue(setting.split("=", 2)[0], setting.split("=", 2)[1], "test");
     }
 
-    RunResult result = simulate(document, "on");
+    RunResult result = simulate(document, "on-without-edge-cache");
+    RunResult cached = simulate(document, "on");
 
     RunResult.MinLoss bound = requireNonNull(result.minLoss());
     assertNear(bound.lostRequests(), requests, result.loss().lostRequests());
     assertNear(bound.lostBookings(), bookings, result.loss().lostBookings());
+    RunResult.MinLoss cachedBound = requireNonNull(cached.minLoss());
+    assertThat(cachedBound.lostRequests()).isLessThanOrEqualTo(cached.loss().lostRequests());
+    assertNear(cachedBound.lostBookings(), bookings, cached.loss().lostBookings());
+  }
+
+  /**
+   * Two gateways can hold a fifth of the 24,000 equally popular keys, and 96% of the other reads
+   * come over a timeout after the last one of their key. So 768 reads a second need a booking node.
+   * The allowance for n such reads is 4 * sqrt(2n). The first two faults leave 2 s without a path:
+   * 1,536 - 222. The third lets 1,000 of the 5,376 reads of 7 s be served: 4,376 - 415, less 75 for
+   * short service times. Without a gateway, no read is answered.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {type: pause, target: booking, duration: 3s}                | 1314
+          {type: partition, target: booking, from: gateway, duration: 3s} | 1314
+          {type: slowdown, target: booking, factor: 16, duration: 8s} | 3886
+          {type: pause, target: gateway, duration: 3s}                | 2000
+          """)
+  void boundWithEdgeCachesCountsTheReadsOfKeysThatTheyCannotHold(String fault, long requests)
+      throws Exception {
+    String chain =
+        """
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+        inventory: {trains: 200}
+        workload: {rate: 1000, booking_share: 0, train_skew: 0, day_skew: 0}
+        booking: {capacity: 2000}
+        cache: {ttl: 1h, max_staleness: 10s}
+        duration: 1s
+        recovery_window: 1s
+        faults: [{at: 2s, %s]
+        """;
+
+    RunResult result =
+        simulate(ScenarioDocument.parse(chain.formatted(fault.substring(1)), "chain"), "on");
+
+    assertNear(
+        requireNonNull(result.minLoss()).lostRequests(), requests, result.loss().lostRequests());
   }
 
   /** The other two exclude a killed replica, so the one that restarts does not wait for it. */
@@ -142,10 +189,10 @@ class LeastLossTest {
         .isBetween(2000L, result.loss().lostRequests());
   }
 
-  /** The store serves 200 of the 2,000 equally popular keys a second. */
+  /** The store serves 200 keys a second, of 20 equally popular ones for each train. An edge cache that is not emptied can hold only a tenth of them. */
   @ParameterizedTest
-  @CsvSource({"'[cache, booking]', true", "cache, false"})
-  void countsARefillOnlyIfNoNodeCanHaveKeptEntries(String targets, boolean expectsLoss)
+  @CsvSource({"'[cache, booking, gateway]', 100, true", "cache, 100, false", "'[cache, booking]', 500, true"})
+  void countsARefillOnlyIfNoNodeCanHaveKeptEntries(String targets, int trainCount, boolean expectsLoss)
       throws Exception {
     ScenarioDocument document =
         ScenarioDocument.parse(
@@ -153,12 +200,12 @@ class LeastLossTest {
             duration: 1s
             recovery_window: 1s
             topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
-            inventory: {trains: 100, days: 20}
+            inventory: {trains: %d, days: 20}
             workload: {rate: 1000, booking_share: 0, train_skew: 0, day_skew: 0}
             store: {capacity: 200}
             faults: [{at: 5s, type: flush, target: %s}]
             """
-                .formatted(targets),
+                .formatted(trainCount, targets),
             "chain");
 
     for (String controls : CONTROL_SETS) {
