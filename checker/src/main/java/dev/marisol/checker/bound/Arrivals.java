@@ -16,8 +16,12 @@ import java.util.stream.Stream;
 public final class Arrivals {
   private static final long NONE = Long.MAX_VALUE;
 
-  /** The bins of the reads and of the bookings that need one shard. {@code uncommonFirstReads} follow a flush that has left out the edge caches. */
-  record ShardDemand(IntArrayList firstReads, IntArrayList uncommonFirstReads, IntArrayList bookings) {}
+  /**
+   * The bins of the reads and of the bookings that need one shard. {@code uncommonFirstReads}
+   * follow a flush that has left out the edge caches.
+   */
+  record ShardDemand(
+      IntArrayList firstReads, IntArrayList uncommonFirstReads, IntArrayList bookings) {}
 
   /** The arrivals of one key that can be classified only once all of them are known. */
   private static final class KeyArrivals {
@@ -60,11 +64,13 @@ public final class Arrivals {
     readCounts = new int[chain.bins.count()];
     uncommonReadCounts = new int[chain.bins.count()];
     refills = new Refills(chain.faults.listCompleteFlushes(chain.gatewayCaches), timeoutNanos);
-    uncommonRefills = new Refills(chain.faults.listCompleteFlushes(/* gatewayCaches= */ false), timeoutNanos);
+    uncommonRefills =
+        new Refills(chain.faults.listCompleteFlushes(/* gatewayCaches= */ false), timeoutNanos);
     uncommonReads = new UncommonReads(timeoutNanos);
     bookingCounts = new int[chain.bins.count()];
     shards =
-        Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList(), new IntArrayList()))
+        Stream.generate(
+                () -> new ShardDemand(new IntArrayList(), new IntArrayList(), new IntArrayList()))
             .limit(chain.shardCount)
             .toList();
   }
@@ -77,7 +83,8 @@ public final class Arrivals {
     // One list of flushes serves each key, so that no read is counted twice.
     Refills keyRefills = chain.isUncommon(key) && !refills.hasFlushes() ? uncommonRefills : refills;
     if (keyRefills.hasFlushes() && !chain.isUncached(key)) {
-      keyRefills.addRequest(key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
+      keyRefills.addRequest(
+          key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
     }
     if (booking || chain.isUncached(key)) {
       keyArrivals = arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
@@ -142,7 +149,8 @@ public final class Arrivals {
 
   public void addAll(Arrivals other) {
     Arrays.setAll(readCounts, bin -> readCounts[bin] + other.readCounts[bin]);
-    Arrays.setAll(uncommonReadCounts, bin -> uncommonReadCounts[bin] + other.uncommonReadCounts[bin]);
+    Arrays.setAll(
+        uncommonReadCounts, bin -> uncommonReadCounts[bin] + other.uncommonReadCounts[bin]);
     Arrays.setAll(bookingCounts, bin -> bookingCounts[bin] + other.bookingCounts[bin]);
     for (int shard = 0; shard < shards.size(); shard++) {
       shards.get(shard).firstReads().addAll(other.shards.get(shard).firstReads());

@@ -1,6 +1,5 @@
 package dev.marisol.checker.bound;
 
-import java.util.Arrays;
 import dev.marisol.checker.bound.Resource.Overload;
 import dev.marisol.checker.events.ChainModel;
 import dev.marisol.checker.events.Event;
@@ -11,6 +10,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.verdict.RunEvents;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,12 +20,12 @@ import java.util.Optional;
  * can answer in time, plus those of the others that the scarcest resource cannot serve. The
  * assumptions are in docs/least-loss.md. Immutable.
  *
- * <p>Every request needs a gateway. Unless it is a read that an edge cache can answer (see {@link UncommonReads}), it also needs
- * a booking node and the links between them. A booking also needs a replica that reaches a majority
- * and their disks, unless its train may be sold out. A read needs a confirmed poll of its shard
- * within {@code max_staleness}, and an answer from that shard if no cache held its key at the
- * start, or after a flush of all of them. An uncooperative rider needs a reply from its first
- * gateway, and a running gateway before its retries end.
+ * <p>Every request needs a gateway. Unless it is a read that an edge cache can answer (see {@link
+ * UncommonReads}), it also needs a booking node and the links between them. A booking also needs a
+ * replica that reaches a majority and their disks, unless its train may be sold out. A read needs a
+ * confirmed poll of its shard within {@code max_staleness}, and an answer from that shard if no
+ * cache held its key at the start, or after a flush of all of them. An uncooperative rider needs a
+ * reply from its first gateway, and a running gateway before its retries end.
  */
 public final class LossBound {
   final RunDescription run;
@@ -79,15 +79,21 @@ public final class LossBound {
     OverloadTable requests = new OverloadTable();
     OverloadTable bookings = new OverloadTable();
     for (Resource resource : listResources(Tier.GATEWAY, run.findNodes(Tier.GATEWAY))) {
-      requests.addAlternative(resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
+      requests.addAlternative(
+          resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
       bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
     }
     for (Resource resource : bookingResources) {
       if (gatewayCaches) {
         addOverloads(
-            requests, resource, new int[bins.count()], arrivals.uncommonReadCounts, arrivals.bookingCounts);
+            requests,
+            resource,
+            new int[bins.count()],
+            arrivals.uncommonReadCounts,
+            arrivals.bookingCounts);
       } else {
-        requests.addAlternative(resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
+        requests.addAlternative(
+            resource.findLostRequests(arrivals.readCounts, arrivals.bookingCounts));
       }
       bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
     }
@@ -130,7 +136,9 @@ public final class LossBound {
     return key < uncommonKeys.length() && uncommonKeys.get((int) key);
   }
 
-  /** Returns whether a read can be lost on the way to a booking node, or for lack of its capacity. */
+  /**
+   * Returns whether a read can be lost on the way to a booking node, or for lack of its capacity.
+   */
   boolean limitsForwardedReads() {
     return !bookingResources.isEmpty() || !routes.getForwardedRead().isInstant();
   }
@@ -143,7 +151,8 @@ public final class LossBound {
       int[] allReads = new int[reads.length];
       Arrays.setAll(allReads, bin -> reads[bin] + uncommonReads[bin]);
       table.addAlternative(
-          UncommonReads.subtractAllowances(resource.findLostRequests(allReads, bookings), uncommonReads));
+          UncommonReads.subtractAllowances(
+              resource.findLostRequests(allReads, bookings), uncommonReads));
     }
   }
 

@@ -43,7 +43,8 @@ final class UncommonReads {
               int firstBin = overload.firstBin();
               int lastBin = overload.lastBin();
               long count = Arrays.stream(readCounts, firstBin, lastBin + 1).asLongStream().sum();
-              return new Overload(firstBin, lastBin, overload.loss() - getAllowance((double) count));
+              return new Overload(
+                  firstBin, lastBin, overload.loss() - getAllowance((double) count));
             })
         .filter(overload -> overload.loss() > 0)
         .toList();

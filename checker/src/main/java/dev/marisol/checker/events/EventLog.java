@@ -130,7 +130,8 @@ public record EventLog(
         Event event =
             formatVersion < EventLogFormat.VERSION
                 ? EVENT_READER.readValue(
-                    EventLogFormat.upgradeEvent(EventLogFormat.MAPPER.readTree(parser), formatVersion))
+                    EventLogFormat.upgradeEvent(
+                        EventLogFormat.MAPPER.readTree(parser), formatVersion))
                 : EVENT_READER.readValue(parser);
         consumer.accept(validateEvent(event));
       }

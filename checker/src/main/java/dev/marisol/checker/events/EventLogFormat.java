@@ -74,7 +74,8 @@ final class EventLogFormat {
 
   /** Gives an event of {@code version} the fields that were added since. */
   static JsonNode upgradeEvent(JsonNode event, int version) {
-    if (version < 2 && event instanceof ObjectNode fields
+    if (version < 2
+        && event instanceof ObjectNode fields
         && event.path("event").asText().equals("fault_started")) {
       fields.putArray("from_nodes");
     }

@@ -50,7 +50,12 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
 
   @Override
   public void sendCall(Call<Q> call, ReplyListener<R> listener) {
-    int index = selectReplica(call.request(), call.route());
+    int index =
+        selector.selectEndpoint(
+            affinity.getHomeIndex(call.request()),
+            affinity.getSubstituteHash(call.request()),
+            call.route(),
+            call.context().isRetry());
     if (index == EndpointSelector.NO_ENDPOINT) {
       scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
       return;

@@ -115,6 +115,15 @@ public final class EndpointSelector {
    *     failed endpoint's keys spread evenly
    */
   public int selectEndpoint(int homeIndex, int substituteHash, Route route) {
+    return selectEndpoint(homeIndex, substituteHash, route, /* isRetry= */ false);
+  }
+
+  /**
+   * As {@link #selectEndpoint(int, int, Route)}. With {@code isRetry}, an upstream caller may have
+   * failed at the same home already. So if that has failed recently, the call always leaves it for
+   * a cheaper endpoint, and not just in proportion.
+   */
+  public int selectEndpoint(int homeIndex, int substituteHash, Route route, boolean isRetry) {
     int firstIndex = balancing == Balancing.AFFINITY ? homeIndex : selectNextInGroup(homeIndex);
     int cellStart = getCellStart(firstIndex);
 
@@ -122,6 +131,9 @@ public final class EndpointSelector {
     double bestCost = getCostNanos(firstIndex, route);
     double ignoredNanos = IGNORED_SHARE * scaleNanos;
     double draw = bestCost > ignoredNanos ? drawShare() : 0;
+    if (isRetry && failureOdds[firstIndex].getOdds() > 0) {
+      draw = 0;
+    }
     int neighbourCount = cellSize - 1;
     for (int step = 0;
         step < candidates.length - 1

@@ -7,8 +7,6 @@ import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.StaleValueException;
 import dev.marisol.controls.cache.UnsentLoadException;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -16,8 +14,7 @@ import dev.marisol.services.protocol.SeatSnapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
-public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop)
-{
+public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop) {
   /** Receives the refusal of a read, and whether a load for it may have reached the source. */
   @FunctionalInterface
   public interface RefusalListener {
@@ -32,9 +29,12 @@ public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoo
   /** Passes a refusal to {@code listener} instead of {@code responder}. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void readValue(
-      int key, int readCount, RequestContext context, Responder responder, RefusalListener listener) {
-    CompletableFuture<CacheEntry<SeatSnapshot>> read =
-        cache.getAsync(key, context, readCount);
+      int key,
+      int readCount,
+      RequestContext context,
+      Responder responder,
+      RefusalListener listener) {
+    CompletableFuture<CacheEntry<SeatSnapshot>> read = cache.getAsync(key, context, readCount);
     if (read.isDone() && !read.isCompletedExceptionally()) {
       responder.reply(SeatSnapshot.of(read.join()));
       return;

@@ -95,8 +95,7 @@ final class AvailabilityReader implements RequestHandler {
    * Asks a slow cache node only if no local copy and no store query answers, since each lookup
    * lengthens the queue of a saturated link. See journal/lost-hosts.md.
    */
-  private void readStoreFirst(
-      int key, int readCount, RequestContext context, Responder responder) {
+  private void readStoreFirst(int key, int readCount, RequestContext context, Responder responder) {
     CacheHandler.RefusalListener listener =
         (refusal, wasSent) ->
             loop.execute(
@@ -115,14 +114,18 @@ final class AvailabilityReader implements RequestHandler {
   /** A denied retry is {@code NOT_FORWARDED}, which a gateway would repeat as a first attempt. */
   private void retryRead(
       int key, int readCount, RequestContext context, Responder responder, Refusal firstRefusal) {
-    repeatRead(key, readCount,
+    repeatRead(
+        key,
+        readCount,
         context.asRetry(),
         reply -> responder.reply(reply == Refusal.NOT_FORWARDED ? firstRefusal : reply));
   }
 
   private void repeatRead(int key, int readCount, RequestContext context, Responder responder) {
     repeatCounts.addTo(key, 1);
-    handler.readValue(key, readCount,
+    handler.readValue(
+        key,
+        readCount,
         context,
         reply -> {
           if (repeatCounts.addTo(key, -1) == 1) {

@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -26,6 +25,7 @@ import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;

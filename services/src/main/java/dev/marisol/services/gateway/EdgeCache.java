@@ -6,7 +6,6 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.Expiry;
-import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -20,7 +19,6 @@ import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 
@@ -71,7 +69,10 @@ final class EdgeCache implements RequestHandler, CacheHolder {
     popularity = new EdgePopularity(layout);
     table =
         new AvailabilityTable(
-            settings, loop, feeds, FrequencyEviction.withoutWindow(maxEntryCount, popularity.getEstimator()));
+            settings,
+            loop,
+            feeds,
+            FrequencyEviction.withoutWindow(maxEntryCount, popularity.getEstimator()));
     misses = new ReadCoalescer(forwarder, this::storeReply, metrics);
     preferredAgeNanos =
         (long) (PREFERRED_AGE_SHARE * (double) settings.cache().maxStalenessNanos());

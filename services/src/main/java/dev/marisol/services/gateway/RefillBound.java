@@ -23,7 +23,11 @@ record RefillBound(CacheLayout caches, KeyRouter router) {
    */
   private static final double MODEL_MARGIN = 0.88;
 
-  /** Every one-second window must reach the promised goodput, despite random arrivals. The windows slide and refusals come in bursts, so three standard deviations are too few. See journal/advertised-capacity.md. */
+  /**
+   * Every one-second window must reach the promised goodput, despite random arrivals. The windows
+   * slide and refusals come in bursts, so three standard deviations are too few. See
+   * journal/advertised-capacity.md.
+   */
   private static final double GOODPUT_SIGMAS = 4.5;
 
   /** Even when the near caches are lost too, recovery takes no longer than this or the window. */

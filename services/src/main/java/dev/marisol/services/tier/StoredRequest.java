@@ -20,6 +20,7 @@ public abstract class StoredRequest {
 
   private @Nullable Responder responder;
   private int key;
+  private float edgeShare;
   private long startNanos;
   private long timeoutNanos;
   private byte priorityLevel;
@@ -29,6 +30,7 @@ public abstract class StoredRequest {
   protected final void storeRequest(Message request, RequestContext context) {
     if (request instanceof ReadAvailability read) {
       key = read.key();
+      edgeShare = read.edgeShare();
     } else {
       otherRequest = request;
     }
@@ -40,7 +42,7 @@ public abstract class StoredRequest {
   }
 
   protected final Message loadRequest() {
-    return otherRequest == null ? new ReadAvailability(key) : otherRequest;
+    return otherRequest == null ? new ReadAvailability(key, edgeShare) : otherRequest;
   }
 
   /** Returns the request, and drops the reference to it so that this object can be released. */

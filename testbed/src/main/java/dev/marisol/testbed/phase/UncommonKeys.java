@@ -1,7 +1,7 @@
 package dev.marisol.testbed.phase;
 
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.node.assembly.ServiceControls;
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
@@ -24,9 +24,9 @@ final class UncommonKeys {
     Inventory inventory = scenario.inventory();
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
     long entryCount =
-        (long) scenario.topology().countSlots(Tier.GATEWAY) * settings.gatewayStage().eventLoopCount()
-            * ServiceControls.createCacheLayout(settings)
-                .countEdgeEntries();
+        (long) scenario.topology().countSlots(Tier.GATEWAY)
+            * settings.gatewayStage().eventLoopCount()
+            * ServiceControls.createCacheLayout(settings).countEdgeEntries();
     BitSet keys = new BitSet();
     if (entryCount >= inventory.countKeys()) {
       return keys;

@@ -78,11 +78,11 @@ final class DetailTables {
             new PeriodRow(
                 "Cache entries", Figure.CACHE_ENTRIES, value -> Formats.formatNumber(value, 0, "")),
             new PeriodRow(
-                "Near cache entries",
+                "Near cache entries (budget: a quarter of the cache entries)",
                 Figure.NEAR_CACHE_ENTRIES,
                 value -> Formats.formatNumber(value, 0, "")),
             new PeriodRow(
-                "Edge cache entries per gateway",
+                "Edge cache entries per gateway (budget: a tenth of the keys that fit the cache tier)",
                 Figure.EDGE_CACHE_ENTRIES,
                 value -> Formats.formatNumber(value, 0, "")),
             new PeriodRow("Store utilization", Figure.STORE_UTILIZATION, Formats::formatPercent),

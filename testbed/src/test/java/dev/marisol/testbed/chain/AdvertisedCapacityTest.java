@@ -1,7 +1,5 @@
 package dev.marisol.testbed.chain;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdvertisedCapacityTest {
@@ -26,7 +26,8 @@ class AdvertisedCapacityTest {
       duration: 1s
       topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
       """;
-  private static final String FLUSH = "faults: [{at: 5s, type: flush, target: [gateway, booking, cache]}]";
+  private static final String FLUSH =
+      "faults: [{at: 5s, type: flush, target: [gateway, booking, cache]}]";
   private static final String RESTART =
       "faults: [{at: 5s, type: restart, target: [gateway, booking, cache], duration: 1s}]";
 
@@ -97,7 +98,8 @@ class AdvertisedCapacityTest {
    */
   @ParameterizedTest
   @CsvSource({"on-without-edge-cache, 4", "on, 6"})
-  void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(String controls, double surgeFactor) throws Exception {
+  void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(
+      String controls, double surgeFactor) throws Exception {
     double highestCapacity = 0;
     for (int seed = 1; seed <= 8; seed++) {
       List<Figures> seconds = simulateThrottledGateway(controls, seed, surgeFactor);
@@ -156,8 +158,10 @@ class AdvertisedCapacityTest {
   }
 
   /** Returns seconds 5 to 9 of a surge from 2,000 requests/s. */
-  private List<Figures> simulateThrottledGateway(String controls, int seed, double surgeFactor) throws Exception {
-    return simulateChain(controls,
+  private List<Figures> simulateThrottledGateway(String controls, int seed, double surgeFactor)
+      throws Exception {
+    return simulateChain(
+            controls,
             """
         seed: %d
         recovery_window: 1s
@@ -198,6 +202,7 @@ class AdvertisedCapacityTest {
   }
 
   private RunResult simulateChain(String controls, String keys) throws Exception {
-    return CheckedSimulation.runAndCheck(CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory);
+    return CheckedSimulation.runAndCheck(
+        CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory);
   }
 }

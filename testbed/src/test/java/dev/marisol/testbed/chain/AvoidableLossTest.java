@@ -265,7 +265,8 @@ class AvoidableLossTest {
       value = "Riders hedge every request, which doubles the gateway's load",
       withExceptions = AssertionError.class)
   void uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls() throws Exception {
-    assertLossWithinBaseline("on-without-edge-cache",
+    assertLossWithinBaseline(
+        "on-without-edge-cache",
         """
         duration: 1s
         recovery_window: 10s

@@ -44,17 +44,20 @@ class PausedReadTest {
   @ParameterizedTest
   @CsvSource({"GATEWAY, on", "BOOKING, on-without-edge-cache", "CACHE, on-without-edge-cache"})
   void pauseNeverMakesASeatMapLookFresh(Tier tier, String controls) throws Exception {
-    assertThat(listVerdicts(tier, controls, UnaryOperator.identity())).containsOnly(PromiseStatus.PASS);
+    assertThat(listVerdicts(tier, controls, UnaryOperator.identity()))
+        .containsOnly(PromiseStatus.PASS);
   }
 
   @Test
   void findsAnAgeThatIsSubtractedFromALaterReading() throws Exception {
-    assertThat(listVerdicts(Tier.BOOKING, "on-without-edge-cache", PlantedBugs::subtractAgeFromLaterReading))
+    assertThat(
+            listVerdicts(
+                Tier.BOOKING, "on-without-edge-cache", PlantedBugs::subtractAgeFromLaterReading))
         .contains(PromiseStatus.FAIL);
   }
 
-  private List<PromiseStatus> listVerdicts(Tier tier, String controls, UnaryOperator<Environment> bug)
-      throws Exception {
+  private List<PromiseStatus> listVerdicts(
+      Tier tier, String controls, UnaryOperator<Environment> bug) throws Exception {
     // After either fault the node stores every seat map that it receives.
     String scenario =
         SCENARIO.formatted(tier == Tier.CACHE ? "type: flush" : "type: restart, duration: 5s");

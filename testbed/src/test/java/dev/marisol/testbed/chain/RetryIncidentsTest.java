@@ -1,6 +1,5 @@
 package dev.marisol.testbed.chain;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Incidents that use up the retry budgets. */
@@ -82,7 +82,8 @@ class RetryIncidentsTest {
   /** Riders send all their attempts, and the gateways must not multiply them. */
   @ParameterizedTest
   @CsvSource({"on-without-edge-cache, 5000, 1", "on, 2000, 0.3"})
-  void gatewaysAddFewAttemptsInAnOutageOfEveryRequest(String controls, long minLostRequests, double minForwardedShare) throws Exception {
+  void gatewaysAddFewAttemptsInAnOutageOfEveryRequest(
+      String controls, long minLostRequests, double minForwardedShare) throws Exception {
     AtomicLong callCount = new AtomicLong();
     SimulationHooks countingHooks =
         new SimulationHooks() {
@@ -104,12 +105,14 @@ class RetryIncidentsTest {
         booking: {cpu: 4}
         faults: [{at: 5s, type: error, target: booking, share: 1, duration: 8s}]
         """,
-            controls, countingHooks);
+            controls,
+            countingHooks);
 
     assertThat(result.loss().lostRequests()).isGreaterThan(minLostRequests);
     assertThat((double) callCount.get())
         .isBetween(
-            minForwardedShare * (double) result.loss().requestCount(), 1.1 * (double) result.loss().attemptCount());
+            minForwardedShare * (double) result.loss().requestCount(),
+            1.1 * (double) result.loss().attemptCount());
   }
 
   /** Riders share no state, so none can know that the gateways have been silent for others. */
@@ -144,8 +147,8 @@ class RetryIncidentsTest {
     return runAndAssertPromises(scenarioYaml, "on", SimulationHooks.NONE);
   }
 
-  private RunResult runAndAssertPromises(String scenarioYaml, String controls, SimulationHooks hooks)
-      throws Exception {
+  private RunResult runAndAssertPromises(
+      String scenarioYaml, String controls, SimulationHooks hooks) throws Exception {
     RunResult result =
         CheckedSimulation.runAndCheck(
             scenarioYaml + "duration: 1s\nrecovery_window: 3s", controls, hooks, outputDirectory);

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.search;
 
-import dev.marisol.services.settings.Control;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.HostNoise;
 import dev.marisol.testbed.phase.ChainModels;
@@ -39,7 +39,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LeastLossTest {
   /** With deadlines alone the chain is nearest to the queue that the bound computes. */
   private static final List<String> CONTROL_SETS =
-      List.of("on", "off", "industry", "on-without-edge-cache", "off-with-deadlines+deferred-expiry+retry-budget");
+      List.of(
+          "on",
+          "off",
+          "industry",
+          "on-without-edge-cache",
+          "off-with-deadlines+deferred-expiry+retry-budget");
 
   private static final String CHAIN =
       """
@@ -89,7 +94,8 @@ class LeastLossTest {
     if (!incident.formatFaults().toString().matches(".*-(leader|follower).*")) {
       assertThat(bounds).as("%s", incident).containsOnly(bounds.get(0));
       assertThat(edgeCacheBounds).as("%s", incident).containsOnly(edgeCacheBounds.get(0));
-      assertThat(edgeCacheBounds.get(0).lostRequests()).isLessThanOrEqualTo(bounds.get(0).lostRequests());
+      assertThat(edgeCacheBounds.get(0).lostRequests())
+          .isLessThanOrEqualTo(bounds.get(0).lostRequests());
       assertThat(edgeCacheBounds.get(0).lostBookings()).isEqualTo(bounds.get(0).lostBookings());
     }
   }
@@ -189,11 +195,18 @@ class LeastLossTest {
         .isBetween(2000L, result.loss().lostRequests());
   }
 
-  /** The store serves 200 keys a second, of 20 equally popular ones for each train. An edge cache that is not emptied can hold only a tenth of them. */
+  /**
+   * The store serves 200 keys a second, of 20 equally popular ones for each train. An edge cache
+   * that is not emptied can hold only a tenth of them.
+   */
   @ParameterizedTest
-  @CsvSource({"'[cache, booking, gateway]', 100, true", "cache, 100, false", "'[cache, booking]', 500, true"})
-  void countsARefillOnlyIfNoNodeCanHaveKeptEntries(String targets, int trainCount, boolean expectsLoss)
-      throws Exception {
+  @CsvSource({
+    "'[cache, booking, gateway]', 100, true",
+    "cache, 100, false",
+    "'[cache, booking]', 500, true"
+  })
+  void countsARefillOnlyIfNoNodeCanHaveKeptEntries(
+      String targets, int trainCount, boolean expectsLoss) throws Exception {
     ScenarioDocument document =
         ScenarioDocument.parse(
             """
