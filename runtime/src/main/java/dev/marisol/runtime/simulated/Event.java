@@ -10,6 +10,9 @@ abstract class Event {
   /** When it is due, while it waits outside the wheel of the {@link EventQueue}. */
   long tick;
 
+  /** How many times its loop takes it, and runs it. */
+  int itemCount = 1;
+
   Event(SimulatedLoop loop) {
     this.loop = loop;
   }

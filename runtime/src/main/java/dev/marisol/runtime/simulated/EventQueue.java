@@ -1,11 +1,8 @@
 package dev.marisol.runtime.simulated;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +18,31 @@ final class EventQueue {
   private static final int SLOT_COUNT = 2 << BLOCK_BITS;
   private static final int SLOT_MASK = SLOT_COUNT - 1;
 
+  /** With this many, blocks that are under 16 s apart do not share an entry. */
+  private static final int OPEN_BLOCK_COUNT = 4096;
+
+  /** Events of the block that begins at {@code startTick}, in order of submission. */
+  private record Block(long startTick, long sequenceNumber, List<Event> events) {}
+
   /** The last event of each slot's circular list. */
   private final @Nullable Event[] tails = new Event[SLOT_COUNT];
 
   private final long[] occupiedSlots = new long[SLOT_COUNT / Long.SIZE];
-  private final Map<Long, List<Event>> distantEventsByBlock = new HashMap<>();
-  private final Queue<Long> distantBlocks = new PriorityQueue<>();
+  private final Queue<Block> distantBlocks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Block::startTick).thenComparingLong(Block::sequenceNumber));
+
+  /**
+   * The lists that take new events, by the low bits of their block. If another block takes an
+   * entry, the first gets a second list for its later events.
+   */
+  private final @Nullable Block[] openBlocks = new Block[OPEN_BLOCK_COUNT];
+
+  private long blockCount;
   private long currentTick;
+
+  /** The start of the first of {@link #distantBlocks}. */
+  private long distantTick = Long.MAX_VALUE;
 
   /** The first tick whose events are not in the wheel. */
   private long wheelEndTick = SLOT_COUNT;
@@ -42,15 +57,20 @@ final class EventQueue {
       addToWheel(tick, event);
       return;
     }
-    long block = tick >> BLOCK_BITS;
-    List<Event> events = distantEventsByBlock.get(block);
-    if (events == null) {
-      events = new ArrayList<>();
-      distantEventsByBlock.put(block, events);
+    long startTick = tick >> BLOCK_BITS << BLOCK_BITS;
+    Block block = openBlocks[getBlockIndex(tick)];
+    if (block == null || block.startTick() != startTick) {
+      block = new Block(startTick, blockCount++, new ArrayList<>());
+      openBlocks[getBlockIndex(tick)] = block;
       distantBlocks.add(block);
+      distantTick = Math.min(distantTick, startTick);
     }
     event.tick = tick;
-    events.add(event);
+    block.events().add(event);
+  }
+
+  private static int getBlockIndex(long tick) {
+    return (int) (tick >> BLOCK_BITS) & (OPEN_BLOCK_COUNT - 1);
   }
 
   private void addToWheel(long tick, Event event) {
@@ -70,12 +90,11 @@ final class EventQueue {
    * Advances to the next event and removes it, or advances to {@code limitTick} if that is first.
    */
   @Nullable Event removeNext(long limitTick) {
-    long distantTick;
+    long blockTick;
     do {
-      distantTick =
-          distantBlocks.isEmpty() ? Long.MAX_VALUE : distantBlocks.element() << BLOCK_BITS;
-      advanceTo(findOccupiedTick(Math.min(limitTick, distantTick)));
-    } while (currentTick == distantTick);
+      blockTick = distantTick;
+      advanceTo(findOccupiedTick(Math.min(limitTick, blockTick)));
+    } while (currentTick == blockTick);
     int slot = (int) currentTick & SLOT_MASK;
     Event tail = tails[slot];
     if (tail == null) {
@@ -94,11 +113,17 @@ final class EventQueue {
   private void advanceTo(long tick) {
     currentTick = tick;
     wheelEndTick = (tick >> BLOCK_BITS << BLOCK_BITS) + SLOT_COUNT;
-    while (!distantBlocks.isEmpty() && distantBlocks.element() << BLOCK_BITS < wheelEndTick) {
-      for (Event event : requireNonNull(distantEventsByBlock.remove(distantBlocks.remove()))) {
-        if (!event.isCancelled()) {
-          addToWheel(event.tick, event);
-        }
+    while (distantTick < wheelEndTick) {
+      moveToWheel(distantBlocks.remove());
+      distantTick = distantBlocks.isEmpty() ? Long.MAX_VALUE : distantBlocks.element().startTick();
+    }
+  }
+
+  private void moveToWheel(Block block) {
+    openBlocks[getBlockIndex(block.startTick())] = null;
+    for (Event event : block.events()) {
+      if (!event.isCancelled()) {
+        addToWheel(event.tick, event);
       }
     }
   }

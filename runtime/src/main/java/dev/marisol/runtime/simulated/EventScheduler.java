@@ -52,7 +52,7 @@ final class EventScheduler {
     if (event == null) {
       return false;
     }
-    if (!event.loop.isStopped()) {
+    for (int count = event.itemCount; count > 0 && !event.loop.isStopped(); count--) {
       event.loop.dispatchEvent(event);
     }
     return true;

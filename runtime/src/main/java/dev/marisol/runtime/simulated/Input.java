@@ -1,18 +1,24 @@
 package dev.marisol.runtime.simulated;
 
-import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** An event that reaches its loop through a connection, in order with that connection's others. */
+/**
+ * What one write delivers to the other end of a connection, in order with that connection's other
+ * input. Each call of {@link #run} handles the next of its {@link #itemCount} items.
+ */
 abstract class Input extends Event {
-  /** The input that has arrived on the connection and that a {@link PollingLoop} has not read. */
-  final Queue<Input> socketBuffer;
+  final SocketBuffer socketBuffer;
 
-  Input(SimulatedLoop loop, Queue<Input> socketBuffer) {
+  /** The next input in {@link #socketBuffer}. */
+  @Nullable Input nextInBuffer;
+
+  Input(SimulatedLoop loop, SocketBuffer socketBuffer) {
     super(loop);
     this.socketBuffer = socketBuffer;
   }
 
-  boolean opensConnection() {
+  /** Returns whether the item at {@code index}, which has not run, stands for a new connection. */
+  boolean opensConnection(int index) {
     return false;
   }
 }

@@ -38,17 +38,21 @@ final class PollingLoop extends SimulatedLoop {
   private final LoopPacer pacer;
   private final int maxAcceptCount;
   private final int maxFrameCount;
-  private final Queue<Queue<Input>> readableSockets = new ArrayDeque<>();
+  private final Queue<SocketBuffer> readableSockets = new ArrayDeque<>();
   private final Queue<Event> dueTimers = new ArrayDeque<>();
   private final Queue<Event> tasks = new ArrayDeque<>();
   private final Queue<Event> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
-  private final Queue<Input> readInput = new ArrayDeque<>();
   private Phase phase = Phase.FLUSH;
   private LoopPacer.Wait wait = LoopPacer.Wait.NONE;
 
   /** The sockets, timers or tasks that the current phase has still to take. */
   private int remainingCount;
+
+  /** The socket that was read last, and how many of the items of that read have not run. */
+  private SocketBuffer currentSocket = new SocketBuffer();
+
+  private int readItemCount;
 
   /** The event that continues the loop. */
   private @Nullable Task continuation;
@@ -157,10 +161,10 @@ final class PollingLoop extends SimulatedLoop {
     }
     boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
     if (event instanceof Input input) {
-      if (input.socketBuffer.isEmpty()) {
+      if (!input.socketBuffer.hasUnreadItems()) {
         readableSockets.add(input.socketBuffer);
       }
-      input.socketBuffer.add(input);
+      input.socketBuffer.addItem(input);
     } else if (event.isCancelled()) {
       return;
     } else {
@@ -232,8 +236,9 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   private void readInput() {
-    if (!readInput.isEmpty()) {
-      runGuarded(readInput.remove());
+    if (readItemCount > 0) {
+      readItemCount--;
+      runGuarded(currentSocket.removeItem());
     } else if (remainingCount-- > 0) {
       readSocket(readableSockets.remove());
     } else {
@@ -241,16 +246,16 @@ final class PollingLoop extends SimulatedLoop {
     }
   }
 
-  private void readSocket(Queue<Input> socketBuffer) {
+  private void readSocket(SocketBuffer socketBuffer) {
     cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
     pacer.recordSocketRead();
     pacer.detectStall(scheduler.nanoTime());
-    int maxCount = socketBuffer.element().opensConnection() ? maxAcceptCount : maxFrameCount;
-    while (!socketBuffer.isEmpty() && readInput.size() < maxCount) {
-      readInput.add(socketBuffer.remove());
-    }
-    pacer.recordEvents(readInput.size());
-    if (!socketBuffer.isEmpty()) {
+    currentSocket = socketBuffer;
+    readItemCount =
+        socketBuffer.readItems(
+            socketBuffer.startsWithNewConnection() ? maxAcceptCount : maxFrameCount);
+    pacer.recordEvents(readItemCount);
+    if (socketBuffer.hasUnreadItems()) {
       readableSockets.add(socketBuffer);
       pacer.recordUnreadInput();
     }

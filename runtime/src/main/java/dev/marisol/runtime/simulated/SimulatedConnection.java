@@ -1,45 +1,65 @@
 package dev.marisol.runtime.simulated;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Frame;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. Frames arrive in order, as the same objects that were sent. */
 final class SimulatedConnection implements Connection {
+  private static final int INITIAL_BATCH_CAPACITY = 4;
+
   private final EventScheduler scheduler;
   private final SimulatedTransport transport;
   private final SimulatedConnection remote;
-  private final Queue<Input> socketBuffer = new ArrayDeque<>();
-  private final Queue<Frame> unsentFrames = new ArrayDeque<>();
+  private final SocketBuffer socketBuffer = new SocketBuffer();
   private final Runnable flushTask = this::flushFrames;
+  private @Nullable FrameBatch unsentFrames;
   private @Nullable ConnectionHandler handler;
   private Runnable onFailure = () -> {};
   private long lastArrivalNanos;
   private boolean isInitiator;
   private boolean closed;
 
-  private final class FrameArrival extends Input {
-    private final Frame frame;
-    private final long sentAtNanos = scheduler.nanoTime();
+  /** The frames of one write. */
+  private final class FrameBatch extends Input {
+    private @Nullable Frame[] frames;
+    private int runCount;
+    private long sentAtNanos;
 
-    FrameArrival(Frame frame) {
+    FrameBatch(Frame firstFrame, int capacity) {
       super(remote.transport.loop, remote.socketBuffer);
-      this.frame = frame;
+      frames = new Frame[capacity];
+      frames[0] = firstFrame;
+    }
+
+    void addFrame(Frame frame) {
+      if (itemCount == frames.length) {
+        frames = Arrays.copyOf(frames, 4 * itemCount);
+      }
+      frames[itemCount++] = frame;
+    }
+
+    void transmit() {
+      sentAtNanos = scheduler.nanoTime();
+      scheduler.add(drawArrivalNanos(), this);
     }
 
     @Override
-    boolean opensConnection() {
-      return frame.message() instanceof CpuModel.ConnectingMessage message
+    boolean opensConnection(int index) {
+      return requireNonNull(frames[index]).message() instanceof CpuModel.ConnectingMessage message
           && message.opensConnection();
     }
 
     @Override
     void run() {
+      Frame frame = requireNonNull(frames[runCount]);
+      frames[runCount++] = null;
       // A sender that was killed inside a blocking call never got to send what followed the call.
       if (remote.handler != null && !remote.closed && transport.loop.wasRunningAt(sentAtNanos)) {
         remote.handler.onFrame(frame);
@@ -139,22 +159,20 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
-    if (transport.loop instanceof PollingLoop loop && loop.isExecuting()) {
-      if (unsentFrames.isEmpty()) {
-        loop.addFlush(flushTask);
-      }
-      unsentFrames.add(frame);
+    if (!(transport.loop instanceof PollingLoop loop && loop.isExecuting())) {
+      new FrameBatch(frame, 1).transmit();
+    } else if (unsentFrames == null) {
+      unsentFrames = new FrameBatch(frame, INITIAL_BATCH_CAPACITY);
+      loop.addFlush(flushTask);
     } else {
-      scheduler.add(drawArrivalNanos(), new FrameArrival(frame));
+      unsentFrames.addFrame(frame);
     }
   }
 
   private void flushFrames() {
-    if (!closed && !unsentFrames.isEmpty()) {
-      long arrivalNanos = drawArrivalNanos();
-      while (!unsentFrames.isEmpty()) {
-        scheduler.add(arrivalNanos, new FrameArrival(unsentFrames.remove()));
-      }
+    if (!closed && unsentFrames != null) {
+      unsentFrames.transmit();
+      unsentFrames = null;
     }
   }
 
