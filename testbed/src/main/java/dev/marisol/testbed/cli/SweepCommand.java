@@ -93,6 +93,11 @@ final class SweepCommand implements Callable<Integer> {
   private boolean completesRuns;
 
   @Option(
+      names = "--all-seeds",
+      description = "Runs all seeds at every point, and not only near a boundary.")
+  private boolean runsAllSeeds;
+
+  @Option(
       names = "--confirm",
       description = "Runs a point on each side of the safe load on real processes.")
   private boolean confirmsBoundary;
@@ -161,9 +166,10 @@ final class SweepCommand implements Callable<Integer> {
     PointClassifier simulation = new RunClassifier(runner, directory, !completesRuns);
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
-      map =
-          new Sweep(simulatedPlan, simulation, jobs, new CellFiles(directory), this::printProgress)
-              .computeMap();
+      Sweep sweep =
+          new Sweep(simulatedPlan, simulation, jobs, new CellFiles(directory), this::printProgress);
+      sweep.setRunsAllSeeds(runsAllSeeds);
+      map = sweep.computeMap();
     }
     MapFiles.writeFiles(map, directory);
     new MapSummary(map).printSummary(out);

@@ -6,6 +6,8 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
  */
 public record Axis(String key, Unit unit, double min, double max) {
   private static final MathContext SIGNIFICANT_DIGITS = new MathContext(3);
+  private static final MathContext CEILING =
+      new MathContext(SIGNIFICANT_DIGITS.getPrecision(), RoundingMode.CEILING);
 
   /** A boundary is located to within this share of its value. */
   private static final double RELATIVE_RESOLUTION = 0.04;
@@ -110,12 +114,32 @@ public record Axis(String key, Unit unit, double min, double max) {
   /** Returns the value that bisects the interval, or empty if the interval is narrow enough. */
   public OptionalDouble findMidpoint(double low, double high) {
     double middle = interpolateValue(low, high, 0.5);
-    boolean isResolved =
-        high - low
-            <= Math.max(RELATIVE_RESOLUTION * high, min == 0 ? ABSOLUTE_RESOLUTION * max : 0);
-    return isResolved || middle <= low || middle >= high
+    return high - low <= getResolution(high) || middle <= low || middle >= high
         ? OptionalDouble.empty()
         : OptionalDouble.of(middle);
+  }
+
+  /**
+   * Returns the fewest ascending values from {@code low} to {@code high}, with both, that are at most
+   * the resolution apart.
+   */
+  List<Double> listSteps(double low, double high) {
+    Deque<Double> values = new ArrayDeque<>();
+    for (double value = high; value > low; value = findLowerStep(value)) {
+      values.addFirst(value);
+    }
+    values.addFirst(low);
+    return List.copyOf(values);
+  }
+
+  /** Returns the lowest round value within the resolution below {@code value}. */
+  private double findLowerStep(double value) {
+    double step = BigDecimal.valueOf(value - getResolution(value)).round(CEILING).doubleValue();
+    return unit == Unit.INTEGER ? Math.min(value - 1, Math.ceil(step)) : step;
+  }
+
+  private double getResolution(double value) {
+    return Math.max(RELATIVE_RESOLUTION * value, min == 0 ? ABSOLUTE_RESOLUTION * max : 0);
   }
 
   static double roundSignificant(double value) {

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.sweep;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,25 @@ import org.jspecify.annotations.Nullable;
  * @param inconclusive whether the point at {@code unstable} is invalid, and so proves no failure
  */
 public record Boundary(@Nullable Double stable, @Nullable Double unstable, boolean inconclusive) {
+  /**
+   * Returns whether the interval from {@code low} to {@code high} lies on the stable side, and
+   * comes closer to {@link #stable} than a factor of {@code ratio}.
+   */
+  boolean isNearStableSide(double low, double high, double ratio) {
+    if (stable == null) {
+      return false;
+    }
+    if (unstable == null || unstable > stable) {
+      return high <= stable && high > stable / ratio;
+    }
+    return low >= stable && low / ratio < stable;
+  }
+
+  /** Returns whether another seed at {@code value} could move the boundary, or prove a failure. */
+  boolean needsAllSeeds(double value) {
+    return Objects.equals(stable, value) || (inconclusive && Objects.equals(unstable, value));
+  }
+
   private static Boundary createBetween(@Nullable Double stable, MapCell unstable) {
     List<Region> regions = unstable.regionsBySeed();
     return new Boundary(

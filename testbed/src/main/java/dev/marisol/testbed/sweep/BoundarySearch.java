@@ -8,12 +8,22 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Samples an axis coarsely, and bisects each interval whose ends differ. Then it repeats, to their
- * end, the runs on which a boundary rests, and bisects further if that changes a region. Near a
- * boundary a collapse depends on chance, so two stable samples say little about the values between
- * them. The stable side of a stated boundary is therefore sampled at full resolution.
+ * Searches one axis in rounds. Each round makes the first of these kinds of runs that is due:
+ *
+ * <ol>
+ *   <li>One seed at the middle of each interval whose ends differ.
+ *   <li>The other seeds at each stable value next to a failure. One failed seed decides a value.
+ *   <li>One seed at full resolution on the stable side of a stated boundary. Near a boundary a
+ *       collapse depends on chance, so two stable samples say little about the values between them.
+ *   <li>The other seeds at those values within {@link #ALL_SEEDS_RATIO} of the boundary.
+ *   <li>A complete run for each failure that stopped early and on which such a boundary rests.
+ * </ol>
+ *
+ * <p>See journal/sweep-cost.md.
  *
  * @param category what differs between the ends of an interval that is bisected
  * @param statedCriteria the meanings of stable for which the map states a boundary
@@ -22,102 +32,160 @@ import java.util.function.Predicate;
  */
 record BoundarySearch(
     Axis axis,
+    List<Long> seeds,
     Sampler sampler,
     Function<MapCell, ?> category,
     List<Predicate<MapCell>> statedCriteria,
     double verifiedRatio) {
   private static final int COARSE_SAMPLE_COUNT = 5;
-
   private static final double DEFAULT_VERIFIED_RATIO = 2;
+  private static final double ALL_SEEDS_RATIO = 1.15;
 
-  /** Runs all seeds at one value of the axis. */
+  /** The runs to make at one value of the axis. */
+  record Sample(double value, List<Long> seeds, boolean mayStopEarly) {}
+
   interface Sampler {
-    CompletableFuture<MapCell> samplePoint(double value, boolean mayStopEarly);
+    /** Completes with the cell that has the latest run of each seed at the sample's value. */
+    CompletableFuture<MapCell> runSample(Sample sample);
   }
 
-  BoundarySearch(Axis axis, Sampler sampler) {
+  BoundarySearch(Axis axis, List<Long> seeds, Sampler sampler) {
     this(
         axis,
+        seeds,
         sampler,
         MapCell::findWorstRegion,
         List.of(MapCell::isAlwaysStable),
         DEFAULT_VERIFIED_RATIO);
   }
 
-  /** Completes with the last sample of each value, in ascending order of value. */
+  /** Completes with the cell of each sampled value, in ascending order of value. */
   CompletableFuture<List<MapCell>> searchAxis() {
-    return addSamples(new TreeMap<>(), axis.listValues(COARSE_SAMPLE_COUNT), true);
+    return runRound(new TreeMap<>(), rotateSeeds(axis.listValues(COARSE_SAMPLE_COUNT)));
   }
 
-  private CompletableFuture<List<MapCell>> addSamples(
-      Map<Double, MapCell> cellsByValue, List<Double> values, boolean mayStopEarly) {
-    return JobPool.collectAll(
-            values.stream().map(value -> sampler.samplePoint(value, mayStopEarly)).toList())
+  private CompletableFuture<List<MapCell>> runRound(
+      Map<Double, MapCell> cellsByValue, List<Sample> samples) {
+    return JobPool.collectAll(samples.stream().map(sampler::runSample).toList())
         .thenCompose(
-            samples -> {
-              samples.forEach(sample -> cellsByValue.put(sample.value(), sample));
+            results -> {
+              results.forEach(cell -> cellsByValue.put(cell.value(), cell));
               List<MapCell> cells = List.copyOf(cellsByValue.values());
-              List<Double> midpoints = listMidpoints(cells);
-              if (!midpoints.isEmpty()) {
-                return addSamples(cellsByValue, midpoints, true);
-              }
-              List<Double> incomplete = listIncompleteBoundaryValues(cells);
-              return incomplete.isEmpty()
-                  ? CompletableFuture.completedFuture(cells)
-                  : addSamples(cellsByValue, incomplete, false);
+              return Stream.<Function<List<MapCell>, List<Sample>>>of(
+                      this::bisectIntervals,
+                      this::addSeedsNextToFailures,
+                      this::fillStableSides,
+                      this::addSeedsNearBoundaries,
+                      this::completeFailures)
+                  .map(round -> round.apply(cells))
+                  .filter(nextSamples -> !nextSamples.isEmpty())
+                  .findFirst()
+                  .map(nextSamples -> runRound(cellsByValue, nextSamples))
+                  .orElseGet(() -> CompletableFuture.completedFuture(cells));
             });
   }
 
-  private List<Double> listMidpoints(List<MapCell> cells) {
-    List<Double> midpoints = new ArrayList<>();
+  /** Uses the seed that failed at the worse end, since it is the likeliest to fail again. */
+  private List<Sample> bisectIntervals(List<MapCell> cells) {
+    List<Sample> samples = new ArrayList<>();
     for (int index = 1; index < cells.size(); index++) {
       MapCell low = cells.get(index - 1);
       MapCell high = cells.get(index);
       if (!category.apply(low).equals(category.apply(high))) {
-        axis.findMidpoint(low.value(), high.value()).ifPresent(midpoints::add);
+        long seed = (MapCell.ORDER.compare(low, high) > 0 ? low : high).worstSeed();
+        axis.findMidpoint(low.value(), high.value())
+            .ifPresent(value -> samples.add(new Sample(value, List.of(seed), true)));
       }
     }
-    return midpoints.isEmpty() ? listUnverifiedValues(cells) : midpoints;
+    return samples;
   }
 
-  private List<Double> listUnverifiedValues(List<MapCell> cells) {
-    List<Boundary> boundaries =
-        statedCriteria.stream().map(criterion -> Boundary.findIn(cells, criterion)).toList();
+  private List<Sample> addSeedsNextToFailures(List<MapCell> cells) {
+    List<Boundary> boundaries = findBoundaries(cells);
+    return addMissingSeeds(
+        IntStream.range(0, cells.size())
+            .filter(
+                index ->
+                    (cells.get(index).isAlwaysStable()
+                            && !listNeighbors(cells, index).stream()
+                                .allMatch(MapCell::isAlwaysStable))
+                        || boundaries.stream()
+                            .anyMatch(boundary -> boundary.needsAllSeeds(cells.get(index).value())))
+            .mapToObj(cells::get));
+  }
+
+  private List<Sample> fillStableSides(List<MapCell> cells) {
+    List<Boundary> boundaries = findBoundaries(cells);
     List<Double> values = new ArrayList<>();
     for (int index = 1; index < cells.size(); index++) {
-      double low = cells.get(index - 1).value();
-      double high = cells.get(index).value();
-      if (boundaries.stream().anyMatch(boundary -> isNearStableSide(boundary, low, high))) {
-        axis.findMidpoint(low, high).ifPresent(values::add);
+      List<Double> steps = axis.listSteps(cells.get(index - 1).value(), cells.get(index).value());
+      for (int step = 1; step < steps.size() - 1; step++) {
+        double low = steps.get(step - 1);
+        double high = steps.get(step + 1);
+        if (boundaries.stream()
+            .anyMatch(boundary -> boundary.isNearStableSide(low, high, verifiedRatio))) {
+          values.add(steps.get(step));
+        }
       }
     }
-    return values;
+    return rotateSeeds(values);
   }
 
-  private boolean isNearStableSide(Boundary boundary, double low, double high) {
-    Double stable = boundary.stable();
-    Double unstable = boundary.unstable();
-    if (stable == null) {
-      return false;
-    }
-    if (unstable == null || unstable > stable) {
-      return high <= stable && high > stable / verifiedRatio;
-    }
-    return low >= stable && low / verifiedRatio < stable;
+  private List<Sample> addSeedsNearBoundaries(List<MapCell> cells) {
+    return addMissingSeeds(
+        findBoundaries(cells).stream()
+            .flatMap(
+                boundary ->
+                    cells.stream()
+                        .filter(
+                            cell ->
+                                boundary.isNearStableSide(
+                                    cell.value(), cell.value(), ALL_SEEDS_RATIO)))
+            .distinct());
   }
 
   /** Without a stable cell, the finding that there is none rests on every cell. */
-  private static List<Double> listIncompleteBoundaryValues(List<MapCell> cells) {
-    boolean hasStableCell = cells.stream().anyMatch(MapCell::isAlwaysStable);
-    List<Double> values = new ArrayList<>();
-    for (int index = 0; index < cells.size(); index++) {
-      List<MapCell> neighbors =
-          cells.subList(Math.max(0, index - 1), Math.min(cells.size(), index + 2));
-      if (cells.get(index).stoppedEarly()
-          && (!hasStableCell || neighbors.stream().anyMatch(MapCell::isAlwaysStable))) {
-        values.add(cells.get(index).value());
-      }
+  private List<Sample> completeFailures(List<MapCell> cells) {
+    if (statedCriteria.isEmpty()) {
+      return List.of();
     }
-    return values;
+    boolean hasStableCell = cells.stream().anyMatch(MapCell::isAlwaysStable);
+    return IntStream.range(0, cells.size())
+        .filter(
+            index ->
+                !hasStableCell
+                    || listNeighbors(cells, index).stream().anyMatch(MapCell::isAlwaysStable))
+        .mapToObj(cells::get)
+        .filter(MapCell::stoppedEarly)
+        .map(cell -> new Sample(cell.value(), List.of(cell.worstSeed()), false))
+        .toList();
+  }
+
+  private List<Boundary> findBoundaries(List<MapCell> cells) {
+    return statedCriteria.stream().map(criterion -> Boundary.findIn(cells, criterion)).toList();
+  }
+
+  private List<Sample> rotateSeeds(List<Double> values) {
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            index -> new Sample(values.get(index), List.of(seeds.get(index % seeds.size())), true))
+        .toList();
+  }
+
+  private List<Sample> addMissingSeeds(Stream<MapCell> cells) {
+    return cells
+        .map(
+            cell ->
+                new Sample(
+                    cell.value(),
+                    seeds.stream().filter(seed -> !cell.seeds().contains(seed)).toList(),
+                    true))
+        .filter(sample -> !sample.seeds().isEmpty())
+        .toList();
+  }
+
+  /** Returns the cell at {@code index} with the cells on both its sides. */
+  private static List<MapCell> listNeighbors(List<MapCell> cells, int index) {
+    return cells.subList(Math.max(0, index - 1), Math.min(cells.size(), index + 2));
   }
 }

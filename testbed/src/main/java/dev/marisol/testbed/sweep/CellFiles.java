@@ -4,6 +4,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.report.NoAnswer;
 import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 
 /** Writes the scenario of each cell of a map, exactly as it was simulated. Thread-safe. */
 public record CellFiles(Path outputDirectory) {
@@ -19,8 +23,15 @@ public record CellFiles(Path outputDirectory) {
 
   /** Names the file by its content, so that the name does not depend on the order of the runs. */
   synchronized MapCell writeCell(
-      double value, List<Classification> outcomes, Scenario scenario, ControlSet controls)
+      double value,
+      SortedMap<Long, Classification> outcomesBySeed,
+      LongFunction<ScenarioDocument> documentOfSeed,
+      ControlSet controls)
       throws IOException {
+    Map.Entry<Long, Classification> worstRun =
+        Collections.max(
+            outcomesBySeed.entrySet(), Map.Entry.comparingByValue(Classification.ORDER));
+    Scenario scenario = documentOfSeed.apply(worstRun.getKey()).resolve();
     byte[] yaml = scenario.yaml().getBytes(StandardCharsets.UTF_8);
     String name =
         "%s/%016x.yaml"
@@ -28,15 +39,17 @@ public record CellFiles(Path outputDirectory) {
     Files.createDirectories(outputDirectory.resolve(DIRECTORY_NAME));
     Path file = Files.write(outputDirectory.resolve(name), yaml);
     String command = ReplayCommands.formatCommand(file.toRealPath(), List.of(controls));
-    Classification worst = Collections.max(outcomes, Classification.ORDER);
+    Classification worst = worstRun.getValue();
     return new MapCell(
         value,
-        outcomes.stream().map(Classification::region).toList(),
+        List.copyOf(outcomesBySeed.keySet()),
+        outcomesBySeed.values().stream().map(Classification::region).toList(),
+        worstRun.getKey(),
         Double.isNaN(worst.lossRatio()) ? null : worst.lossRatio(),
         worst.slowLostRequests(),
         worst.maxP99LatencyMs() == null ? null : NoAnswer.toFileValue(worst.maxP99LatencyMs()),
         worst.withinLimits(),
-        outcomes.stream().anyMatch(Classification::stoppedEarly),
+        worst.stoppedEarly(),
         name,
         command);
   }

@@ -55,7 +55,7 @@ public record MapSummary(VulnerabilityMap map) {
 
   String describeMethod() {
     VulnerabilityMap.RunCounts counts = map.runCounts();
-    return "Simulated at scale %s; values are before scaling. Each point is the worst of seeds %s."
+    return "Simulated at scale %s; values are before scaling. Near a boundary, a stable point is the worst of seeds %s."
             .formatted(map.scale(), map.seeds())
         + (map.overrides().isEmpty()
             ? ""
@@ -63,7 +63,7 @@ public record MapSummary(VulnerabilityMap map) {
         + " Of %d runs, %d stopped early and were not checked for safety, %d were invalid and %d"
             .formatted(
                 counts.total(), counts.stoppedEarly(), counts.invalid(), counts.violatedSafety())
-        + " violated a safety promise. Every boundary rests on complete runs.";
+        + " violated a safety promise. Every stated boundary rests on complete runs.";
   }
 
   /** States each panel's boundary along {@code x}, for the scenario's own trigger. */

@@ -27,10 +27,11 @@ public interface PointClassifier {
       @Nullable Long slowLostRequests,
       @Nullable Double maxP99LatencyMs,
       boolean withinLimits) {
-    /** From best to worst. */
+    /** From best to worst. A complete run decides before one that stopped early. */
     static final Comparator<Classification> ORDER =
         Comparator.comparing(Classification::region)
             .thenComparing(outcome -> !outcome.withinLimits())
+            .thenComparing(outcome -> !outcome.stoppedEarly())
             .thenComparingDouble(Classification::lossRatio);
   }
 

@@ -4,17 +4,22 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.sweep.BoundarySearch.Sample;
 import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import dev.marisol.testbed.sweep.VulnerabilityMap.RunCounts;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Computes a vulnerability map. The result does not depend on the number of threads. */
 public final class Sweep {
@@ -23,6 +28,7 @@ public final class Sweep {
   private final JobPool jobs;
   private final CellFiles cellFiles;
   private final Consumer<RunCounts> progressListener;
+  private boolean runsAllSeeds;
   private RunCounts runCounts = RunCounts.NONE;
 
   /** {@code progressListener} is called after each run, never from two threads at once. */
@@ -37,6 +43,15 @@ public final class Sweep {
     this.jobs = jobs;
     this.cellFiles = cellFiles;
     this.progressListener = progressListener;
+  }
+
+  /**
+   * Makes every point run all seeds, which finds more of the rare failures far from a boundary. It
+   * is off because it more than doubles the runs. Turn it on for a map on which stable and
+   * vulnerable points alternate. See journal/sweep-cost.md.
+   */
+  public void setRunsAllSeeds(boolean newRunsAllSeeds) {
+    runsAllSeeds = newRunsAllSeeds;
   }
 
   public VulnerabilityMap computeMap() throws IOException, InterruptedException {
@@ -68,8 +83,8 @@ public final class Sweep {
     CompletableFuture<Boundary> smallestTrigger =
         new BoundarySearch(
                 plan.y(),
-                (y, mayStopEarly) ->
-                    samplePoint(controls, y, mayStopEarly, seed -> plan.createPoint(ownX, y, seed)))
+                plan.seeds(),
+                new PointSampler(controls, (y, seed) -> plan.createPoint(ownX, y, seed)))
             .searchAxis()
             .thenApply(Boundary::findIn);
     List<Double> rowValues = plan.listRowValues();
@@ -94,8 +109,8 @@ public final class Sweep {
     boolean isOwnRow = y == plan.getOwnValue(plan.y());
     return new BoundarySearch(
             plan.x(),
-            (x, mayStopEarly) ->
-                samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)),
+            plan.seeds(),
+            new PointSampler(controls, (x, seed) -> plan.createPoint(x, y, seed)),
             cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()),
             isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of(),
             Double.POSITIVE_INFINITY)
@@ -114,10 +129,10 @@ public final class Sweep {
     BoundarySearch search =
         new BoundarySearch(
             plan.createHiddenCapacityAxis(),
-            (load, mayStopEarly) ->
-                samplePoint(
-                    controls, load, mayStopEarly, seed -> plan.createLoadReduction(load, seed)));
-    return samplePoint(controls, ownX, true, seed -> plan.createPoint(ownX, ownY, seed))
+            plan.seeds(),
+            new PointSampler(controls, plan::createLoadReduction));
+    return new PointSampler(controls, (x, seed) -> plan.createPoint(x, ownY, seed))
+        .runSample(new Sample(ownX, plan.seeds(), true))
         .thenCompose(
             own ->
                 own.regionsBySeed().contains(Region.VULNERABLE)
@@ -125,29 +140,46 @@ public final class Sweep {
                     : notApplicable);
   }
 
-  private CompletableFuture<MapCell> samplePoint(
-      ControlSet controls,
-      double value,
-      boolean mayStopEarly,
-      LongFunction<ScenarioDocument> documentOfSeed) {
-    List<CompletableFuture<Classification>> runs =
-        plan.seeds().stream()
-            .map(
-                seed ->
-                    jobs.submitJob(
-                        () -> classifyRun(documentOfSeed.apply(seed), controls, mayStopEarly)))
-            .toList();
-    return JobPool.collectAll(runs)
-        .thenCompose(
-            outcomes -> {
-              long worstSeed =
-                  plan.seeds()
-                      .get(outcomes.indexOf(Collections.max(outcomes, Classification.ORDER)));
-              return jobs.submitJob(
-                  () ->
-                      cellFiles.writeCell(
-                          value, outcomes, documentOfSeed.apply(worstSeed).resolve(), controls));
-            });
+  /** Makes the runs of one axis, and keeps their outcomes. A value has one sample at a time. */
+  private final class PointSampler implements BoundarySearch.Sampler {
+    private final ControlSet controls;
+    private final BiFunction<Double, Long, ScenarioDocument> documentOfValueAndSeed;
+    private final Map<Double, SortedMap<Long, Classification>> outcomesByValue =
+        new ConcurrentHashMap<>();
+
+    PointSampler(
+        ControlSet controls, BiFunction<Double, Long, ScenarioDocument> documentOfValueAndSeed) {
+      this.controls = controls;
+      this.documentOfValueAndSeed = documentOfValueAndSeed;
+    }
+
+    @Override
+    public CompletableFuture<MapCell> runSample(Sample sample) {
+      double value = sample.value();
+      SortedMap<Long, Classification> outcomesBySeed =
+          outcomesByValue.computeIfAbsent(value, key -> new TreeMap<>());
+      List<Long> seeds = runsAllSeeds && outcomesBySeed.isEmpty() ? plan.seeds() : sample.seeds();
+      LongFunction<ScenarioDocument> documentOfSeed =
+          seed -> documentOfValueAndSeed.apply(value, seed);
+      List<CompletableFuture<Classification>> runs =
+          seeds.stream()
+              .map(
+                  seed ->
+                      jobs.submitJob(
+                          () ->
+                              classifyRun(
+                                  documentOfSeed.apply(seed), controls, sample.mayStopEarly())))
+              .toList();
+      return JobPool.collectAll(runs)
+          .thenCompose(
+              outcomes -> {
+                for (int index = 0; index < seeds.size(); index++) {
+                  outcomesBySeed.put(seeds.get(index), outcomes.get(index));
+                }
+                return jobs.submitJob(
+                    () -> cellFiles.writeCell(value, outcomesBySeed, documentOfSeed, controls));
+              });
+    }
   }
 
   private Classification classifyRun(

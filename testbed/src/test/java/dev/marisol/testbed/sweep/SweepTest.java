@@ -165,6 +165,57 @@ class SweepTest {
     assertBrackets(computeMap(plan, classifier, 2).panels().get(0).safeLoad(), firstVulnerableRate);
   }
 
+  /** Each seed fails above 40,000 requests/s, and {@code failingSeed} also in one range below. */
+  @ParameterizedTest
+  @CsvSource({"1, 35500, false", "2, 35500, false", "3, 35500, false", "2, 9000, true"})
+  void findsARangeInWhichOnlyOneSeedFails(long failingSeed, int firstRate, boolean runsAllSeeds)
+      throws Exception {
+    PointClassifier classifier =
+        (scenario, controls, mayStopEarly) -> {
+          double rate = scenario.workload().rateProfile().getRate(0);
+          boolean collapses =
+              rate > 40_000
+                  || (scenario.seed() == failingSeed
+                      && rate > firstRate
+                      && rate < 1.05 * firstRate);
+          return createOutcome(collapses ? Region.VULNERABLE : Region.STABLE, mayStopEarly, 0);
+        };
+    SweepPlan plan =
+        new SweepPlan(
+            DOCUMENT,
+            SweepPlan.createDefaultX(DOCUMENT),
+            SweepPlan.createDefaultY(DOCUMENT),
+            0,
+            List.of(ControlSet.OFF),
+            List.of(1L, 2L, 3L));
+
+    try (JobPool jobs = new JobPool(2)) {
+      Sweep sweep = new Sweep(plan, classifier, jobs, new CellFiles(outputDirectory), counts -> {});
+      sweep.setRunsAllSeeds(runsAllSeeds);
+      assertBrackets(sweep.computeMap().panels().get(0).safeLoad(), firstRate);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "workload.rate=450.0..90000, 450, 90000, 145",
+    "booking.retries=0..30, 0, 30, 31",
+    "booking.max_concurrency=1..4096, 1, 4096, 185",
+    "faults.0.duration=0s..10s, 0, 10, 130"
+  })
+  void stepsAreWithinTheResolution(String text, double low, double high, int maxCount) {
+    Axis axis = Axis.parse(text);
+
+    List<Double> steps = axis.listSteps(low, high);
+
+    assertThat(steps).startsWith(low).endsWith(high).isSorted().doesNotHaveDuplicates();
+    assertThat(steps).hasSizeLessThanOrEqualTo(maxCount);
+    for (int index = 1; index < steps.size(); index++) {
+      assertThat(steps.get(index) - steps.get(index - 1))
+          .isLessThanOrEqualTo(Math.max(0.0401 * steps.get(index), high > 10 ? 1 : 0.0101));
+    }
+  }
+
   @Test
   void statesNoFailureForAnInvalidPoint() throws Exception {
     PointClassifier classifier =
