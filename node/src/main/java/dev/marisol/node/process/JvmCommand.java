@@ -75,9 +75,19 @@ public final class JvmCommand {
   /** Returns whether the nodes of {@code tier} use the C2 compiler, when all run on one host. */
   public static boolean usesOptimizingCompiler(
       ChainSettings settings, Tier tier, double requestRate) {
+    return selectLocalProfile(settings, tier, requestRate).usesOptimizingCompiler();
+  }
+
+  /** Returns the size of the young generation of those nodes. */
+  public static int getYoungGenerationMebibytes(
+      ChainSettings settings, Tier tier, double requestRate) {
+    return selectLocalProfile(settings, tier, requestRate).getYoungGenerationMebibytes();
+  }
+
+  private static JvmProfile selectLocalProfile(
+      ChainSettings settings, Tier tier, double requestRate) {
     return JvmProfile.selectProfile(
-            settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false)
-        .usesOptimizingCompiler();
+        settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false);
   }
 
   /** Returns the command that starts a load generator with {@code loopCount} event loops. */

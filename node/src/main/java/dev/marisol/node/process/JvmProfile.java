@@ -4,6 +4,8 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The collector and compiler of a child JVM. journal/jvm-options.md has the measurements. */
 enum JvmProfile {
@@ -56,6 +58,8 @@ enum JvmProfile {
               + " -XX:CompileCommand=CompileThresholdScaling,%1$s,1000000000.0")
           .formatted("java.lang.invoke.DirectMethodHandle::allocateInstance");
 
+  private static final Pattern YOUNG_GENERATION_OPTION = Pattern.compile("-Xmn([0-9]+)m");
+
   private final String options;
 
   JvmProfile(String options) {
@@ -88,6 +92,12 @@ enum JvmProfile {
 
   boolean usesOptimizingCompiler() {
     return !options.contains("-XX:TieredStopAtLevel=1");
+  }
+
+  /** ZGC sizes its young generation itself, and costs about as much as {@link #BUSY} does. */
+  int getYoungGenerationMebibytes() {
+    Matcher size = YOUNG_GENERATION_OPTION.matcher(options);
+    return size.find() ? Integer.parseInt(size.group(1)) : BUSY.getYoungGenerationMebibytes();
   }
 
   List<String> listOptions() {

@@ -30,6 +30,7 @@ final class CpuMeter {
   private final SimulationHooks hooks;
   private final double[] nanosByWork;
   private final boolean isOptimized;
+  private final long requestsPerGeneration;
   private long remainingCompilationNanos;
   private final int loopCount;
   private double cores;
@@ -46,6 +47,7 @@ final class CpuMeter {
     this.nodeIndex = nodeIndex;
     this.hooks = hooks;
     isOptimized = costs.isOptimized();
+    requestsPerGeneration = costs.requestsPerGeneration();
     nanosByWork = Arrays.stream(Work.values()).mapToDouble(costs::getNanos).toArray();
     host.setCpuModel(
         new CpuModel(
@@ -84,6 +86,11 @@ final class CpuMeter {
     double result = busyNanos;
     busyNanos = 0;
     return result;
+  }
+
+  /** See {@link TierCosts}. */
+  long getRequestsPerGeneration() {
+    return requestsPerGeneration;
   }
 
   long getCpuNanos() {

@@ -16,7 +16,6 @@ import dev.marisol.services.settings.Tier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -24,30 +23,40 @@ import java.util.function.Function;
  * SimulatedFrontEnd} charges a gateway for its riders.
  */
 final class MeteredEnvironment {
+  /** The part that a node plays on a connection. */
+  private enum Role {
+    CLIENT,
+    SERVER,
+    FRONT_END,
+    REPLICA
+  }
+
   private final Tier tier;
   private final CpuMeter meter;
+  private final BacklogMeter backlog;
 
   private MeteredEnvironment(Tier tier, CpuMeter meter) {
     this.tier = tier;
     this.meter = meter;
+    backlog = new BacklogMeter(meter);
   }
 
   static Environment decorate(Environment environment, Tier tier, CpuMeter meter) {
-    MeteredEnvironment prices = new MeteredEnvironment(tier, meter);
-    Consumer<Frame> chargeReplication = frame -> meter.chargeWork(Work.REPLICATION_MESSAGE);
+    MeteredEnvironment metering = new MeteredEnvironment(tier, meter);
     Environment.Replication replication = environment.replication();
     return new Environment(
         environment.loop(),
-        new MeteredTransport(
+        metering
+        .new MeteredTransport(
             environment.transport(),
-            prices::chargeClient,
-            tier == Tier.GATEWAY ? frame -> {} : prices::chargeServer),
+            Role.CLIENT,
+            tier == Tier.GATEWAY ? Role.FRONT_END : Role.SERVER),
         environment.random(),
         replication == null
             ? null
             : new Environment.Replication(
                 replication.loop(),
-                new MeteredTransport(replication.transport(), chargeReplication, chargeReplication),
+                metering.new MeteredTransport(replication.transport(), Role.REPLICA, Role.REPLICA),
                 new MeteredStorage(replication.storage(), meter),
                 replication.generations()));
   }
@@ -111,33 +120,49 @@ final class MeteredEnvironment {
     return message instanceof Refusal || message instanceof StoreMessage.NotLeader;
   }
 
-  /** Passes each frame of the connections that it opens, or accepts, to one of two consumers. */
-  private record MeteredTransport(
-      Transport transport, Consumer<Frame> chargeClient, Consumer<Frame> chargeServer)
-      implements Transport {
+  private final class MeteredTransport implements Transport {
+    private final Transport transport;
+    private final Role connectingRole;
+    private final Role acceptingRole;
+
+    MeteredTransport(Transport transport, Role connectingRole, Role acceptingRole) {
+      this.transport = transport;
+      this.connectingRole = connectingRole;
+      this.acceptingRole = acceptingRole;
+    }
+
     @Override
     public void listen(Function<Connection, ConnectionHandler> acceptor) {
-      transport.listen(meterConnection(acceptor, chargeServer));
+      transport.listen(connection -> new MeteredConnection(connection, acceptingRole, acceptor));
     }
 
     @Override
     public void connect(
         int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
-      transport.connect(nodeIndex, meterConnection(onOpen, chargeClient), onFailure);
-    }
-
-    private static Function<Connection, ConnectionHandler> meterConnection(
-        Function<Connection, ConnectionHandler> onOpen, Consumer<Frame> charge) {
-      return connection ->
-          new MeteredHandler(onOpen.apply(new MeteredConnection(connection, charge)), charge);
+      transport.connect(
+          nodeIndex,
+          connection -> new MeteredConnection(connection, connectingRole, onOpen),
+          onFailure);
     }
   }
 
-  private record MeteredConnection(Connection connection, Consumer<Frame> charge)
-      implements Connection {
+  /** Stands between a connection and its handler, in both directions. */
+  private final class MeteredConnection implements Connection, ConnectionHandler {
+    private final Connection connection;
+    private final Role role;
+    private final BacklogMeter.ConnectionRequests requests = backlog.new ConnectionRequests();
+    private final ConnectionHandler handler;
+
+    MeteredConnection(
+        Connection connection, Role role, Function<Connection, ConnectionHandler> onOpen) {
+      this.connection = connection;
+      this.role = role;
+      handler = onOpen.apply(this);
+    }
+
     @Override
     public void send(Frame frame) {
-      charge.accept(frame);
+      chargeFrame(frame);
       connection.send(frame);
     }
 
@@ -145,19 +170,28 @@ final class MeteredEnvironment {
     public void close() {
       connection.close();
     }
-  }
 
-  private record MeteredHandler(ConnectionHandler handler, Consumer<Frame> charge)
-      implements ConnectionHandler {
     @Override
     public void onFrame(Frame frame) {
-      charge.accept(frame);
+      chargeFrame(frame);
       handler.onFrame(frame);
     }
 
     @Override
     public void onClose() {
       handler.onClose();
+    }
+
+    private void chargeFrame(Frame frame) {
+      switch (role) {
+        case CLIENT -> chargeClient(frame);
+        case SERVER -> {
+          requests.recordFrame(frame);
+          chargeServer(frame);
+        }
+        case FRONT_END -> requests.recordFrame(frame);
+        case REPLICA -> meter.chargeWork(Work.REPLICATION_MESSAGE);
+      }
     }
   }
 

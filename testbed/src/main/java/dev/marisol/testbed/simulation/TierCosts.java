@@ -1,6 +1,7 @@
 package dev.marisol.testbed.simulation;
 
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Scenario;
@@ -14,13 +15,29 @@ import dev.marisol.testbed.scenario.Scenario;
  * each event loop.
  *
  * @param isOptimized whether the real nodes would use the C2 compiler
+ * @param requestsPerGeneration the simulated requests that fill a real node's young generation
  */
-record TierCosts(Tier tier, CpuCosts costs, boolean isOptimized, double requestWeight) {
+record TierCosts(
+    Tier tier,
+    CpuCosts costs,
+    boolean isOptimized,
+    double requestWeight,
+    long requestsPerGeneration) {
+  /** Fitted to real nodes with young generations of 4, 16 and 192 MiB. */
+  private static final double REQUESTS_PER_MEBIBYTE = 350;
+
   static TierCosts create(Scenario scenario, Tier tier, CpuCosts costs) {
-    double realRate = scenario.requestWeight() * scenario.workload().rateProfile().getMaxRate();
-    boolean isOptimized =
-        JvmCommand.usesOptimizingCompiler(scenario.toChainSettings(ControlSet.ON), tier, realRate);
-    return new TierCosts(tier, costs, isOptimized, scenario.requestWeight());
+    double requestWeight = scenario.requestWeight();
+    double realRate = requestWeight * scenario.workload().rateProfile().getMaxRate();
+    ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
+    double realRequestsPerGeneration =
+        REQUESTS_PER_MEBIBYTE * JvmCommand.getYoungGenerationMebibytes(settings, tier, realRate);
+    return new TierCosts(
+        tier,
+        costs,
+        JvmCommand.usesOptimizingCompiler(settings, tier, realRate),
+        requestWeight,
+        Math.max(1, Math.round(realRequestsPerGeneration / requestWeight)));
   }
 
   /** Returns the cost of one unit of {@code work}. */

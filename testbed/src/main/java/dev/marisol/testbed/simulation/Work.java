@@ -34,6 +34,8 @@ public enum Work {
   STORE_READ(true),
   /** The same for a booking at the store. */
   STORE_BOOKING(true),
+  /** What a request costs more if it waits in its node; see {@link BacklogMeter}. */
+  BACKLOGGED_REQUEST(false),
   /** Sending or receiving a ping or another status request, or its reply. */
   PING(false),
   /** The same for a poll of the change feed, whose code runs too rarely to be compiled. */

@@ -120,8 +120,8 @@ public record Axis(String key, Unit unit, double min, double max) {
   }
 
   /**
-   * Returns the fewest ascending values from {@code low} to {@code high}, with both, that are at most
-   * the resolution apart.
+   * Returns the fewest ascending values from {@code low} to {@code high}, with both, that are at
+   * most the resolution apart.
    */
   List<Double> listSteps(double low, double high) {
     Deque<Double> values = new ArrayDeque<>();

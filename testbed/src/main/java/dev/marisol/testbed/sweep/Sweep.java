@@ -16,10 +16,10 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.BiFunction;
-import java.util.function.LongFunction;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Computes a vulnerability map. The result does not depend on the number of threads. */
 public final class Sweep {

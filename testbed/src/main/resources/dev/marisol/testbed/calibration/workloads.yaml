@@ -49,6 +49,18 @@ variants:
         - {at: 1s, type: error, target: booking, duration: 14s}
   - {name: http1, controls: "on", set: {rider.protocol: http1}}
   - {name: busy http1, controls: "on", set: {rider.protocol: http1, workload.rate: 12000}}
+  # A slow cache keeps thousands of requests open in the gateway and the booking node.
+  - name: reads in a backlog
+    controls: "off"
+    set:
+      faults:
+        - {at: 1s, type: surge, factor: 8, duration: 14s}
+        - {at: 1s, type: delay, target: cache, latency: 150ms, duration: 14s}
+  - name: busy reads in a backlog
+    controls: "off"
+    set:
+      workload.rate: 30000
+      faults: [{at: 1s, type: delay, target: cache, latency: 150ms, duration: 14s}]
   # A node at its limit works in large batches. Pauses make them without saturating it.
   - name: reads in batches
     controls: "off"

@@ -135,6 +135,32 @@ class CpuMarginTest {
     assertThat(result.explanation().overload().demandRatio()).isGreaterThanOrEqualTo(1);
   }
 
+  /**
+   * Real processes collapsed at this load on a busy host, and took 6 s to recover on an idle one.
+   * Their booking nodes then used 14 to 21 microseconds per attempt.
+   */
+  @Test
+  void sweepDoesNotTakeALoadThatBackloggedBookingNodesCannotServeForStable() throws Exception {
+    String yaml =
+        """
+        scale: 0.13
+        cpu_scale: 1.3
+        duration: 40s
+        recovery_window: 15s
+        topology: {gateways: 2, booking_nodes: 3, cache_nodes: 2, store_shards: 1, replicas: 3}
+        workload: {rate: 6550}
+        store: {capacity: 100000}
+        faults: [{at: 10s, type: pause, target: booking, duration: 3s}]
+        """;
+
+    assertThat(
+            new RunClassifier(new CpuMarginRunner(CpuCosts.SHIPPED, false), directory, true)
+                .classifyPoint(
+                    ScenarioDocument.parse(yaml, "pause").resolve(), ControlSet.OFF, true)
+                .region())
+        .isIn(Region.MARGINAL, Region.VULNERABLE);
+  }
+
   private long countRepeats() {
     return phases.stream().filter(phase -> phase.contains("repeating")).count();
   }
