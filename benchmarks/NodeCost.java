@@ -68,7 +68,7 @@ public final class NodeCost {
 
   /** The totals of one node at one time. */
   private record Sample(
-      long requestCount, long answerCount, long cpuNanos, long pauseMillis, long allocatedBytes) {}
+      long requestCount, long answerCount, long cpuNanos, long loopNanos, long pauseMillis, long allocatedBytes) {}
 
   private NodeCost(String[] arguments) {
     this.arguments = arguments;
@@ -181,12 +181,13 @@ public final class NodeCost {
     long liveBytes = loop.callAndWait(NodeCost::measureLiveBytes);
     double count = (double) (end.requestCount() - start.requestCount());
     System.out.printf(
-        "  %s: %.0f requests/s, %.0f answers/s; per request: %.0f ns CPU, %.0f ns in pauses,"
+        "  %s: %.0f requests/s, %.0f answers/s; per request: %.0f ns CPU (loop %.0f, pauses %.0f),"
             + " %.0f bytes allocated; heap: %d MiB used, %d MiB live%n",
         tier.getName(),
         count / MEASURED_SECONDS,
         (double) (end.answerCount() - start.answerCount()) / MEASURED_SECONDS,
         (end.cpuNanos() - start.cpuNanos()) / count,
+        (end.loopNanos() - start.loopNanos()) / count,
         1e6 * (end.pauseMillis() - start.pauseMillis()) / count,
         (end.allocatedBytes() - start.allocatedBytes()) / count,
         heapBytes >> 20,
@@ -220,6 +221,7 @@ public final class NodeCost {
         receivedCount,
         answerCount,
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum(),

@@ -50,9 +50,16 @@ public final class AmplificationLimiter {
 
   /**
    * For first attempts, a window earns the retry credit of at least this many requests. Otherwise
-   * one slow attempt would get the next request of a single user refused.
+   * one slow attempt would get the next request of a single user refused. That credit pays for no
+   * retry.
    */
   private static final int MIN_REQUEST_COUNT = 50;
+
+  /**
+   * The last requests that a window expects may not come, and then neither earn credit nor can be
+   * refused. So retries must be repaid before them. This matters only under five requests/s.
+   */
+  private static final int UNCERTAIN_REQUEST_COUNT = 8;
 
   /**
    * The share of a window's requests that can be refused to repay its debt. The first fifth arrive
@@ -290,6 +297,7 @@ public final class AmplificationLimiter {
     long requestCount = 0;
     // One prompt attempt may be in transit as a window begins, which matters in a small window.
     long attemptCount = 1;
+    long retryCount = 0;
     long arrivalCount = 0;
     double requestsPerBucket = Double.POSITIVE_INFINITY;
     double hitsPerBucket = computeHitsPerBucket();
@@ -298,6 +306,7 @@ public final class AmplificationLimiter {
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       attemptCount += bucket.delayedAttemptCount + bucket.retryCount;
+      retryCount += bucket.retryCount;
       arrivalCount += bucket.arrivalCount;
       double debt =
           (double) (attemptCount - requestCount)
@@ -309,6 +318,16 @@ public final class AmplificationLimiter {
         double debtLimit =
             RATE_TOLERANCE * (retryRatio * requestsPerBucket + hitsPerBucket) * remainingCount;
         promptHeadroom = Math.min(promptHeadroom, debtLimit - debt);
+        if (retryCount > 0) {
+          // The request that is being decided has no attempt yet, so at least one is unattempted.
+          long unattemptedCount = Math.max(1, requestCount - (attemptCount - 1 - retryCount));
+          double retryDebt =
+              (double) (retryCount - unattemptedCount) - retryRatio * (double) requestCount;
+          double uncertainCount =
+              Math.min(UNCERTAIN_REQUEST_COUNT, requestsPerBucket * remainingCount);
+          double retryDebtLimit = debtLimit - RATE_TOLERANCE * retryRatio * uncertainCount;
+          promptHeadroom = Math.min(promptHeadroom, retryDebtLimit - retryDebt);
+        }
       }
       requestCount += bucket.requestCount;
       attemptCount += bucket.promptAttemptCount;
