@@ -28,7 +28,6 @@ final class ScenarioReader {
   private static final int MAX_KEYS = 20_000_000;
   private static final int MAX_SEATS = 8_192;
   private static final int MAX_RETRIES = 15;
-  private static final int MAX_EVENT_LOOPS = 64;
   private static final double MIN_CORES = 0.001;
   private static final double MAX_CORES = 1_000;
 
@@ -71,6 +70,8 @@ final class ScenarioReader {
     Field protocol = service == null ? rider.get("protocol") : ServiceReader.getProtocol(root);
     Field cpuScale = root.get("cpu_scale");
     Field description = root.get("description");
+    double requestWeight =
+        cpuScale.isAbsent() ? 1 : Math.max(1, cpuScale.readDouble(MIN_SCALE, 1000) / scale);
     return new Scenario(
         root.get("name").readLine(MAX_NAME_LENGTH),
         description.isAbsent() ? "" : description.readText(),
@@ -78,7 +79,7 @@ final class ScenarioReader {
         root.get("duration").readDuration(Duration.ofSeconds(1)),
         root.get("recovery_window").readDuration(Duration.ofSeconds(1)),
         scale,
-        cpuScale.isAbsent() ? 1 : Math.max(1, cpuScale.readDouble(MIN_SCALE, 1000) / scale),
+        requestWeight,
         service == null
             ? ScalingReader.addSpares(
                 root, readTopology(root.get("topology"), root.get("cache").get("placement")))
@@ -89,7 +90,7 @@ final class ScenarioReader {
             readCalls(rider),
             rider.get("cooperative").readBoolean(),
             protocol.readEnum(Scenario.Rider.Protocol.class)),
-        readCallingTier(root.get("gateway"), readEventLoopCount()),
+        readCallingTier(root.get("gateway"), EventLoopReader.readCount(root, requestWeight * workload.rateProfile().getMaxRate())),
         readCallingTier(root.get("booking"), /* eventLoopCount= */ 1),
         readCache(root.get("cache")),
         readStore(root.get("store")),
@@ -207,11 +208,6 @@ final class ScenarioReader {
         section.get("queue_timeout").readDuration(MIN_TIMEOUT),
         readOptionalCapacity(section),
         eventLoopCount);
-  }
-
-  private int readEventLoopCount() {
-    Field count = root.get("gateway").get("event_loops");
-    return count.isAbsent() ? 1 : count.readInt(1, MAX_EVENT_LOOPS);
   }
 
   private Scenario.Cache readCache(Field section) {

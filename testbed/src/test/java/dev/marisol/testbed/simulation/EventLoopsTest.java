@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.testbed.scenario.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -75,6 +76,22 @@ class EventLoopsTest {
         .isLessThanOrEqualTo(getFigure(single, Figure.EDGE_CACHE_ENTRIES));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "workload.rate=45000, 1",
+    "workload.rate=400000, 3",
+    "rider.protocol=http1, 1",
+    "rider.protocol=http1 workload.rate=9000, 3",
+    "rider.protocol=http1 workload.rate=9000 workload.rate_factor=0.1, 3",
+    "rider.protocol=http1 workload.rate=9000 scale=0.1 cpu_scale=1, 3",
+    "rider.protocol=http1 workload.rate=9000 gateway.cpu=0.9, 1",
+    "rider.protocol=http1 workload.rate=90000, 4",
+    "gateway.event_loops=7, 7"
+  })
+  void sizesTheDefaultForThePlannedLoad(String assignments, int expectedCount) {
+    assertThat(resolve(assignments.split(" ")).gateway().eventLoopCount()).isEqualTo(expectedCount);
+  }
+
   private static double getFigure(RunResult result, Figure figure) {
     return result.periods().preTrigger().get(figure);
   }
@@ -89,10 +106,14 @@ class EventLoopsTest {
   }
 
   private RunResult simulate(String controls, String... assignments) throws Exception {
+    return SmallScenarios.simulateAndCheck(resolve(assignments), controls, directory, FIXED_COSTS);
+  }
+
+  private static Scenario resolve(String... assignments) {
     ScenarioDocument document = ScenarioDocument.parse(CHAIN, "loops");
     for (String assignment : assignments) {
       document = document.withAssignment(assignment);
     }
-    return SmallScenarios.simulateAndCheck(document.resolve(), controls, directory, FIXED_COSTS);
+    return document.resolve();
   }
 }
