@@ -233,7 +233,8 @@ class PeerPresetsTest {
             stage,
             new ChainSettings.Cache(SECOND, SECOND, true, 10, Eviction.LRU, SECOND),
             ControlSet.parse(name),
-            parameters);
+            parameters,
+            /* hasHttp1Riders= */ false);
     return PeerPresets.create(
         Objects.requireNonNull(settings.controls().peer()),
         settings,

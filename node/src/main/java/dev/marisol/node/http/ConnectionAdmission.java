@@ -30,6 +30,11 @@ public final class ConnectionAdmission {
     void close();
 
     void open();
+
+    /** Returns how long requests that the loop has already read wait for their turn. */
+    default long getBacklogNanos() {
+      return 0;
+    }
   }
 
   private final EventLoop loop;
@@ -98,7 +103,8 @@ public final class ConnectionAdmission {
   private void reopenUnlessLagging() {
     long nowNanos = loop.nanoTime();
     // A connection would also wait for a stall or backoff that has delayed this check.
-    if (Math.max(loop.getLagNanos(), nowNanos - checkDueNanos) > maxWaitNanos.getAsLong() / 2) {
+    long lagNanos = loop.getLagNanos() + listener.getBacklogNanos();
+    if (Math.max(lagNanos, nowNanos - checkDueNanos) > maxWaitNanos.getAsLong() / 2) {
       reopenNanos =
           nowNanos + QUIET_LIMIT_COUNT * Math.min(maxWaitNanos.getAsLong(), MAX_QUIET_LIMIT_NANOS);
       scheduleCheck();

@@ -4,6 +4,7 @@ import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_BODY_BYTES;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_LINE_BYTES;
 
 import dev.marisol.controls.Timer;
+import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
@@ -53,6 +54,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   private final long requestTimeoutNanos;
   private final WriteBatcher batcher;
   private final Http1ResponseWriter writer;
+  private final ReadScheduler turns;
   private final Supplier<Http2ServerSession> http2Factory;
 
   /** The first element is executing. */
@@ -92,6 +94,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
       long requestTimeoutNanos,
       WriteBatcher batcher,
       Http1ResponseWriter writer,
+      ReadScheduler turns,
       Supplier<Http2ServerSession> http2Factory) {
     this.loop = loop;
     this.channel = channel;
@@ -101,6 +104,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.batcher = batcher;
     this.writer = writer;
+    this.turns = turns;
     this.http2Factory = http2Factory;
     batcher.setOutputCheck(this::dropExpiredResponses);
     idleSinceNanos = loop.nanoTime();
@@ -135,9 +139,24 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     }
     exchanges.add(PLAIN_READ);
     long arrivalNanos = connection.estimateStartNanos(read, /* isLast= */ true);
-    dispatcher.dispatchRead(
-        read, recordStart(arrivalNanos, read.timeoutMillis() != PlainRead.ABSENT), 0);
+    long startNanos = recordStart(arrivalNanos, read.timeoutMillis() != PlainRead.ABSENT);
+    dispatcher.recordRead();
+    if (turns.isSaturated() && dispatcher.hasAdmission()) {
+      // Receiving a request costs a fifth of answering it, so bookings and health checks pass.
+      turns.addResumption(() -> executeDeferredRead(read, startNanos));
+    } else {
+      dispatcher.executeRead(read, startNanos, 0);
+    }
     return true;
+  }
+
+  private void executeDeferredRead(PlainRead read, long startNanos) {
+    var state = new InputState(loop.nanoTime() - startNanos, hasInputEnded);
+    if (ServerConnection.isAbandoned(state)) {
+      close();
+    } else if (channel.isOpen()) {
+      dispatcher.executeRead(read, startNanos, 0);
+    }
   }
 
   @Override

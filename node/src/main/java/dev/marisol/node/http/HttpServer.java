@@ -27,7 +27,8 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
-  private final ReadScheduler scheduler;
+  private final ReadScheduler http2Turns;
+  private final ReadScheduler http1Turns;
   private final PlainGetParser parser = new PlainGetParser();
   private final Http1ResponseWriter responseWriter = new Http1ResponseWriter();
   private final ConnectionAdmission admission;
@@ -67,7 +68,8 @@ public final class HttpServer {
     this.handler = handler;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.connections = connections;
-    this.scheduler = new ReadScheduler(loop);
+    this.http2Turns = new ReadScheduler(loop);
+    this.http1Turns = new ReadScheduler(loop);
     this.admission = new ConnectionAdmission(loop, handler::getMaxAcceptWaitNanos, socket);
     binder = (address, initializer) -> Sockets.listen(loop, address, initializer);
   }
@@ -115,12 +117,32 @@ public final class HttpServer {
   private final class ListeningSocket implements ConnectionAdmission.Listener {
     private @Nullable Channel channel;
     private @Nullable SocketAddress address;
+    private int acceptCount;
 
     void setChannel(Channel newChannel) {
       if (channel != newChannel) {
         channel = newChannel;
         address = newChannel.localAddress();
       }
+    }
+
+    /**
+     * While reads wait for their turns, the socket takes turns with them. The short iterations
+     * would otherwise accept every connection, and leave no CPU for the established ones.
+     */
+    void recordAccept() {
+      acceptCount = http1Turns.getWaitNanos() > 0 ? acceptCount + 1 : 0;
+      if (acceptCount == Sockets.MAX_ACCEPTS_PER_POLL) {
+        acceptCount = 0;
+        Channel suspended = requireNonNull(channel);
+        suspended.config().setAutoRead(false);
+        http1Turns.addResumption(() -> suspended.config().setAutoRead(suspended.isOpen()));
+      }
+    }
+
+    @Override
+    public long getBacklogNanos() {
+      return http1Turns.getWaitNanos();
     }
 
     @Override
@@ -144,9 +166,10 @@ public final class HttpServer {
 
   private void acceptConnection(Channel channel) {
     socket.setChannel(channel.parent());
-    // No connection has waited for longer than the loop lags.
+    socket.recordAccept();
+    // No connection has waited for longer than the loop lags, and its turn takes.
     boolean mayBeOld =
-        loop.getLagNanos()
+        loop.getLagNanos() + http1Turns.getWaitNanos()
             > Math.min(ArrivalEstimator.MAX_NORMAL_LAG_NANOS, handler.getMaxAcceptWaitNanos());
     InputState state = mayBeOld ? InputState.readFrom(channel) : InputState.FRESH;
     admission.recordAccept(state.ageNanos());
@@ -160,7 +183,7 @@ public final class HttpServer {
       return;
     }
     WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
-    var connection = new ServerConnection(loop, channel, batcher, connections, scheduler);
+    var connection = new ServerConnection(loop, channel, batcher, connections, http2Turns);
     if (!connections.tryAdd(connection)) {
       Sockets.close(channel);
       return;
@@ -187,6 +210,7 @@ public final class HttpServer {
             requestTimeoutNanos,
             batcher,
             responseWriter,
+            http1Turns,
             http2Factory);
     connection.setSession(http1);
     channel

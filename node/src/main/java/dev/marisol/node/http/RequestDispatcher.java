@@ -68,9 +68,23 @@ final class RequestDispatcher implements ReadHandler.Origin {
     return table.isFullOfRequests();
   }
 
+  /** Returns whether the application has admission, and so serves reads after other requests. */
+  boolean hasAdmission() {
+    return handler.getMaxAcceptWaitNanos() != Long.MAX_VALUE;
+  }
+
   void dispatchRead(PlainRead read, long startNanos, int streamId) {
+    recordRead();
+    executeRead(read, startNanos, streamId);
+  }
+
+  /** Must precede {@link #executeRead}, and makes the connection busy. */
+  void recordRead() {
     loop.recordInput();
     connection.recordRequest();
+  }
+
+  void executeRead(PlainRead read, long startNanos, int streamId) {
     try {
       readHandler.handleRead(read, startNanos, this, streamId);
     } catch (RuntimeException failure) {

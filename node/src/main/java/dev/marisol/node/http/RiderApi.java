@@ -96,6 +96,11 @@ public final class RiderApi implements HttpHandler {
     return gateway.tryShedRead(isRetry);
   }
 
+  /** Returns the response to a health check. */
+  public Response getHealthResponse() {
+    return state == State.SERVING ? HEALTHY : DRAINING;
+  }
+
   ReadHandler getReadHandler() {
     return plainReads;
   }
@@ -105,7 +110,7 @@ public final class RiderApi implements HttpHandler {
     try {
       if (request.getPath().equals(RequestCodec.HEALTH_PATH)) {
         RequestCodec.requireRead(request, "GET, HEAD");
-        responder.accept(state == State.SERVING ? HEALTHY : DRAINING);
+        responder.accept(getHealthResponse());
         return;
       }
       forwardRequest(

@@ -3,6 +3,7 @@ package dev.marisol.node.process;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
+import dev.marisol.node.http.Response;
 import dev.marisol.node.http.RiderApi;
 import dev.marisol.node.http.RiderPort;
 import dev.marisol.node.http.ShadowTrains;
@@ -15,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The rider API of a gateway process, on each of its event loops. Every method blocks. */
+/** The rider API of a gateway process, on each of its event loops. Called from other threads. */
 final class GatewayFrontEnd {
   private record LoopApi(NodeRuntime.NetworkLoop network, RiderApi api, GatewayDrain drain) {}
 
@@ -68,6 +69,12 @@ final class GatewayFrontEnd {
 
   void setMembership(ChainMembership membership) {
     runOnEachLoop(loop -> loop.drain().setMembership(membership));
+  }
+
+  /** Passes the result of a health check to {@code onDone}, on the first loop. */
+  void checkHealth(Consumer<Response> onDone) {
+    LoopApi first = loops.get(0);
+    first.network().loop().execute(() -> onDone.accept(first.api().getHealthResponse()));
   }
 
   private void runOnEachLoop(Consumer<LoopApi> command) {

@@ -229,16 +229,23 @@ final class NodeProcess implements NodeCommand.Handler {
     reportingLoop.execute(() -> events.accept(event));
   }
 
+  /** A gateway's health check is here too, since no rider can fill this port's accept queue. */
   private void serveMetrics(Request request, long unusedStartNanos, Consumer<Response> responder) {
-    if (!request.getPath().equals("/metrics")) {
-      responder.accept(Problem.NOT_FOUND.createResponse("this port serves only /metrics"));
+    GatewayFrontEnd checked = request.getPath().equals("/healthz") ? frontEnd : null;
+    if (checked == null && !request.getPath().equals("/metrics")) {
+      String paths = frontEnd == null ? "/metrics" : "/metrics and /healthz";
+      responder.accept(Problem.NOT_FOUND.createResponse("this port serves only " + paths));
     } else if (!request.isRead()) {
       responder.accept(Problem.rejectMethod("GET, HEAD"));
+    } else if (checked != null) {
+      checked.checkHealth(response -> reportingLoop.execute(() -> responder.accept(response)));
     } else {
-      CompletableFuture<NodeEvent.MetricsRead> sample = new CompletableFuture<>();
-      loop.runAndWait(() -> takeSample(sample::complete));
-      responder.accept(
-          PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample.join()));
+      loop.execute(
+          () -> takeSample(sample -> reportingLoop.execute(() -> sendMetrics(sample, responder))));
     }
+  }
+
+  private void sendMetrics(NodeEvent.MetricsRead sample, Consumer<Response> responder) {
+    responder.accept(PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample));
   }
 }

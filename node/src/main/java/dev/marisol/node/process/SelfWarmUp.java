@@ -6,6 +6,7 @@ import dev.marisol.node.assembly.NodeAssembly;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.http.RiderApi;
+import dev.marisol.node.http.RiderHttp1Client;
 import dev.marisol.node.http.RiderHttpClient;
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.runtime.Connection;
@@ -38,12 +39,17 @@ import java.util.function.Function;
  * with {@link SyntheticRemote} as all of its remote ends. No state carries over to the real node.
  */
 final class SelfWarmUp {
-  private static final Topology TOPOLOGY = new Topology(1, 1, 1, 1, 1);
+  private static final Topology TOPOLOGY = new Topology(1, 2, 2, 1, 1);
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   /** Long enough that the node takes its remote end for silent, and then for slow. */
-  private static final LinkConditions SLOW_LINKS = LinkConditions.ofDelay(MILLISECONDS.toNanos(50));
+  private static final LinkConditions SLOW_LINKS = LinkConditions.ofDelay(MILLISECONDS.toNanos(30));
+
+  private static final long SHORT_CALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final int BACKLOG_COUNT = 3000;
+  private static final int HTTP1_BACKLOG_COUNT = 200;
 
   private final NettyEventLoop loop;
   private final NetworkFaults nodeFaults;
@@ -69,9 +75,9 @@ final class SelfWarmUp {
   }
 
   /**
-   * Runs the code that the chain's warm-up traffic does not reach: every control, delayed links,
-   * and the backlog after a stall. Its first use in an overload would discard the compiled request
-   * path, and slow the node for a second; see journal/rescue.md.
+   * Runs the code that the chain's warm-up traffic does not reach: every control, a failing tier,
+   * repeated stalls, delayed links, and the backlog after a stall. Its first use in an overload
+   * would discard the compiled request path, and slow the node for a second; see journal/rescue.md.
    *
    * @return the number of synthetic requests that got a result
    */
@@ -83,7 +89,7 @@ final class SelfWarmUp {
   }
 
   private int runTraffic(Tier tier, long maxTrafficNanos, boolean hasBacklog) {
-    SyntheticRemote remote = new SyntheticRemote(loop, settings.inventory());
+    SyntheticRemote remote = new SyntheticRemote(loop, settings);
     NettyTransport remoteTransport = createTransport(ANY_PORT, new NetworkFaults(loop));
     loop.runAndWait(
         () -> new RpcServer(loop, remote, remote::getBacklogNanos).listen(remoteTransport));
@@ -104,15 +110,21 @@ final class SelfWarmUp {
     if (!hasBacklog) {
       return resultCount;
     }
+    loop.runAndWait(() -> node.setControls(shortenTimeouts()));
+    loop.callAndWait(() -> remote.sendFailingRequests(caller, tier)).join();
     loop.runAndWait(() -> nodeFaults.setConditions(SLOW_LINKS));
-    return loop.callAndWait(() -> remote.sendBacklog(caller, tier)).join();
+    // Each request of an HTTP/1.1 backlog takes two file descriptors.
+    int backlogCount = caller instanceof RiderHttp1Client ? HTTP1_BACKLOG_COUNT : BACKLOG_COUNT;
+    return loop.callAndWait(() -> remote.sendBacklog(caller, tier, backlogCount)).join();
   }
 
   private Caller createRiderClient(RunningNode node) {
     ShadowTrains shadowTrains = ShadowTrains.deriveFrom(token);
     RiderApi api = new RiderApi(settings.inventory(), shadowTrains, node);
     InetSocketAddress address = new HttpServer(loop, nodeFaults, api).listen(ANY_PORT).join();
-    return new RiderHttpClient(loop, address, settings.inventory(), shadowTrains);
+    return settings.hasHttp1Riders()
+        ? new RiderHttp1Client(loop, address, settings.inventory(), shadowTrains, () -> true)
+        : new RiderHttpClient(loop, address, settings.inventory(), shadowTrains);
   }
 
   private NettyTransport createTransport(SocketAddress remoteAddress, NetworkFaults faults) {
@@ -140,19 +152,42 @@ final class SelfWarmUp {
   }
 
   private static ChainSettings replaceTopology(ChainSettings settings, ControlSet controls) {
+    return copySettings(
+        settings,
+        controls,
+        settings.riderTimeoutNanos(),
+        settings.gatewayCalls(),
+        settings.bookingCalls());
+  }
+
+  /** Returns settings in which every timeout, retry and hedge happens within a warm-up. */
+  private ChainSettings shortenTimeouts() {
+    var calls =
+        new ChainSettings.Calls(SHORT_CALL_TIMEOUT_NANOS, 3, settings.gatewayCalls().backoff());
+    return copySettings(
+        settings, settings.controls(), SyntheticRemote.SHORT_TIMEOUT_NANOS, calls, calls);
+  }
+
+  private static ChainSettings copySettings(
+      ChainSettings settings,
+      ControlSet controls,
+      long riderTimeoutNanos,
+      ChainSettings.Calls gatewayCalls,
+      ChainSettings.Calls bookingCalls) {
     return new ChainSettings(
         settings.seed(),
         TOPOLOGY,
         settings.inventory(),
-        settings.riderTimeoutNanos(),
-        settings.gatewayCalls(),
-        settings.bookingCalls(),
+        riderTimeoutNanos,
+        gatewayCalls,
+        bookingCalls,
         settings.gatewayStage(),
         settings.bookingStage(),
         settings.cacheStage(),
         settings.storeStage(),
         settings.cache(),
         controls,
-        settings.controlParameters());
+        settings.controlParameters(),
+        settings.hasHttp1Riders());
   }
 }

@@ -36,6 +36,7 @@ final class SmallChain {
         new ChainSettings.Cache(
             SECONDS.toNanos(30), SECONDS.toNanos(2), true, 1000, Eviction.LRU, SECONDS.toNanos(60)),
         controls,
-        Map.of());
+        Map.of(),
+        /* hasHttp1Riders= */ false);
   }
 }

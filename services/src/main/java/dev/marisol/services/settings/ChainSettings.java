@@ -7,6 +7,7 @@ import java.util.Map;
  * The settings that every node of a run shares, after scaling.
  *
  * @param controlParameters options of controls and peer presets, by name
+ * @param hasHttp1Riders whether the scenario's riders use HTTP/1.1, which a gateway then warms up
  */
 public record ChainSettings(
     long seed,
@@ -21,7 +22,8 @@ public record ChainSettings(
     Stage storeStage,
     Cache cache,
     ControlSet controls,
-    Map<String, String> controlParameters) {
+    Map<String, String> controlParameters,
+    boolean hasHttp1Riders) {
 
   /** The calls that a tier makes to the next one. {@code timeoutNanos} is per attempt. */
   public record Calls(long timeoutNanos, int retries, Backoff backoff) {}

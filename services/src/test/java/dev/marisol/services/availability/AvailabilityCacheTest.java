@@ -202,7 +202,8 @@ class AvailabilityCacheTest {
             stage,
             new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2, Eviction.LRU, 60 * SECOND),
             ControlSet.ON,
-            Map.of());
+            Map.of(),
+            /* hasHttp1Riders= */ false);
     return new AvailabilityCache(
         new AvailabilityTable(settings, environment.loop(), feeds, new LruEviction(2)),
         environment,

@@ -47,7 +47,8 @@ class RefillBoundTest {
                 Eviction.LRU,
                 SECONDS.toNanos(WINDOW_SECONDS)),
             ControlSet.ON,
-            Map.of());
+            Map.of(),
+            /* hasHttp1Riders= */ false);
     RefillBound bound =
         new RefillBound(
             new CacheLayout(

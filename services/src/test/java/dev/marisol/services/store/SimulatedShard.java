@@ -465,7 +465,8 @@ final class SimulatedShard {
         null,
         null,
         ControlSet.OFF,
-        Map.of());
+        Map.of(),
+        /* hasHttp1Riders= */ false);
   }
 
   private int getNodeIndex(int replica) {

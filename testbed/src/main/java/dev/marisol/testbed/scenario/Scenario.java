@@ -290,7 +290,8 @@ public record Scenario(
             cache.eviction(),
             recoveryWindow.toNanos()),
         controls,
-        controlParameters);
+        controlParameters,
+        rider.protocol() == Rider.Protocol.HTTP1);
   }
 
   private ChainSettings.Stage createStage(Tier tier, int maxConcurrency, Duration queueTimeout) {

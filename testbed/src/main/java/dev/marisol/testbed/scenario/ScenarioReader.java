@@ -90,7 +90,9 @@ final class ScenarioReader {
             readCalls(rider),
             rider.get("cooperative").readBoolean(),
             protocol.readEnum(Scenario.Rider.Protocol.class)),
-        readCallingTier(root.get("gateway"), EventLoopReader.readCount(root, requestWeight * workload.rateProfile().getMaxRate())),
+        readCallingTier(
+            root.get("gateway"),
+            EventLoopReader.readCount(root, requestWeight * workload.rateProfile().getMaxRate())),
         readCallingTier(root.get("booking"), /* eventLoopCount= */ 1),
         readCache(root.get("cache")),
         readStore(root.get("store")),

@@ -1,11 +1,11 @@
 package dev.marisol.testbed.simulation;
 
-import dev.marisol.testbed.scenario.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -67,7 +67,7 @@ class EventLoopsTest {
 
   @Test
   void loopsShareTheBudgetOfTheEdgeCache() throws Exception {
-    String controls = "on-with-edge-cache";
+    String controls = "on";
     RunResult single = simulate(controls, "gateway.event_loops=1", "workload.rate=400");
     RunResult several = simulate(controls, "gateway.event_loops=3", "workload.rate=400");
 
