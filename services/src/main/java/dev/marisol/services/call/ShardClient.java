@@ -1,5 +1,6 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.Timer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -76,6 +77,7 @@ public final class ShardClient implements Destination {
   private long firstSearchNanos;
   private long searchEndNanos;
   private boolean isSearching;
+  private @Nullable Timer searchTimer;
   private boolean hasComplained;
 
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
@@ -203,7 +205,7 @@ public final class ShardClient implements Destination {
     long intervalNanos =
         Math.max(searchNanos, Math.min((nowNanos - firstSearchNanos) / 4, MAX_SEARCH_NANOS));
     searchEndNanos = nowNanos + intervalNanos;
-    loop.schedule(
+    searchTimer = loop.schedule(
         intervalNanos,
         () -> {
           isSearching = false;
@@ -239,7 +241,7 @@ public final class ShardClient implements Destination {
   /** Returns the reply to pass on. */
   private Message recordReply(int replica, Call<Message> call, long sentNanos, Message reply) {
     if (reply instanceof NotLeader) {
-      forgetLeader(replica);
+      forgetLeader(replica, /* hasSteppedDown= */ true);
       return Refusal.UNAVAILABLE;
     }
     if (!(reply instanceof Refusal)) {
@@ -276,11 +278,26 @@ public final class ShardClient implements Destination {
     }
   }
 
-  private void forgetLeader(int replica) {
+  private void forgetLeader(int replica, boolean hasSteppedDown) {
     if (leaderReplica == replica) {
       leaderReplica = StoreMessage.NO_LEADER;
+      if (hasSteppedDown) {
+        resetSearchBackoff();
+      }
       searchLeader();
       discoveryEndNanos = searchEndNanos + searchNanos + DISCOVERY_NANOS;
+    }
+  }
+
+  /** A search that has backed off would find a successor late, and calls are held until then. */
+  private void resetSearchBackoff() {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - firstSearchNanos > 4 * searchNanos) {
+      firstSearchNanos = nowNanos;
+    }
+    if (searchTimer != null && searchEndNanos - nowNanos > searchNanos) {
+      searchTimer.cancel();
+      isSearching = false;
     }
   }
 
@@ -297,7 +314,7 @@ public final class ShardClient implements Destination {
                   && status.leaderReplica() < replicas.length) {
                 applyStatus(replica, status, loop.nanoTime() - sentNanos);
               } else {
-                forgetLeader(replica);
+                forgetLeader(replica, /* hasSteppedDown= */ false);
               }
             },
             failure -> {
@@ -315,7 +332,7 @@ public final class ShardClient implements Destination {
       leaderTerm = 0;
     }
     if (status.leaderReplica() != replica) {
-      forgetLeader(replica);
+      forgetLeader(replica, /* hasSteppedDown= */ true);
       if (hasFailover
           && status.leaderReplica() != StoreMessage.NO_LEADER
           && isMuchWorse(status.leaderReplica(), roundTripNanos)) {

@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
@@ -11,6 +12,9 @@ import java.util.function.LongSupplier;
  * Predicts how long a leader's next commit takes: the rest of the sync in progress, plus the
  * longest that a commit of the latest batch took, or has taken so far, beyond such a wait. Confined
  * to the query loop.
+ *
+ * <p>When disks become slow, an entry that just missed a follower's sync takes two. That says nothing
+ * about the next batch. So with slow syncs the last commit of a batch counts, and not the longest.
  */
 final class CommitLatencyEstimator {
   private static final double RATE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -20,6 +24,7 @@ final class CommitLatencyEstimator {
 
   private final NanoClock clock;
   private final LongSupplier remainingSyncNanos;
+  private final LongSupplier lastSyncNanos;
   private final Set<Commit> pendingCommits = new LinkedHashSet<>();
   private long batchStartNanos;
   private long batchLatencyNanos;
@@ -58,20 +63,27 @@ final class CommitLatencyEstimator {
         batchStartNanos = clock.nanoTime();
         batchLatencyNanos = 0;
       }
-      batchLatencyNanos = Math.max(batchLatencyNanos, getLatencyNanos());
+      batchLatencyNanos = getSlowSyncNanos() > 0 ? getLatencyNanos() : Math.max(batchLatencyNanos, getLatencyNanos());
     }
 
     private long getLatencyNanos() {
       return clock.nanoTime() - startNanos - syncWaitNanos - extraWaitNanos;
     }
 
-    /** Its own sync is expected to be as slow as the one that it waited for. */
+    /**
+     * Its own sync is expected to be as slow as the one that it waited for. The time of a second
+     * slow sync is left out.
+     */
     private long predictOwnLatencyNanos() {
-      return Math.max(getLatencyNanos(), extraWaitNanos);
+      long latencyNanos = getLatencyNanos();
+      long syncNanos = getSlowSyncNanos();
+      return Math.max(
+          extraWaitNanos, Math.max(Math.min(latencyNanos, syncNanos), latencyNanos - syncNanos));
     }
   }
 
-  CommitLatencyEstimator(NanoClock clock, LongSupplier remainingSyncNanos) {
+  CommitLatencyEstimator(NanoClock clock, LongSupplier remainingSyncNanos, LongSupplier lastSyncNanos) {
+    this.lastSyncNanos = lastSyncNanos;
     this.clock = clock;
     this.remainingSyncNanos = remainingSyncNanos;
     this.batchStartNanos = clock.nanoTime();
@@ -100,6 +112,12 @@ final class CommitLatencyEstimator {
       return 0;
     }
     return (long) (pendingCommits.size() * weightedBusyNanos / Math.max(1, weightedCommitCount));
+  }
+
+  /** Returns the duration of the leader's last sync if that was slow, and otherwise 0. */
+  long getSlowSyncNanos() {
+    long syncNanos = lastSyncNanos.getAsLong();
+    return syncNanos >= ReplicaTiming.TICK_NANOS ? syncNanos : 0;
   }
 
   private void updateRate() {

@@ -1,5 +1,7 @@
 package dev.marisol.services.store;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.Deadline;
@@ -53,6 +55,9 @@ final class LeaderQueries {
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
+  /** With {@code coalescing}, those of {@link #pendingBookings} that a repeat can join. */
+  private final Map<Message, Query> bookingsByRequest = new HashMap<>();
+
   /** The reply to all remaining work once the period has ended. */
   private @Nullable NotLeader redirect;
 
@@ -66,7 +71,7 @@ final class LeaderQueries {
       ReadBarrier.RoundStarter roundStarter,
       Supplier<StoreControls> controls) {
     this.controls = controls;
-    this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos);
+    this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos, leader::getLastSyncNanos);
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;
@@ -98,6 +103,11 @@ final class LeaderQueries {
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ true);
+    Query original = request instanceof BookSeat ? bookingsByRequest.get(request) : null;
+    if (original != null) {
+      original.addResponder(responder);
+      return;
+    }
     Query query = new Query(request, context, responder);
     if (query.exceedsReplicationQueue()
         || query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
@@ -191,9 +201,15 @@ final class LeaderQueries {
   private long predictCommitNanos(long waitNanos) {
     long commitNanos = predictCommitNanos();
     long syncWaitNanos = leader.getRemainingSyncNanos();
-    return commitNanos == 0 || waitNanos <= Math.max(syncWaitNanos, PROMPT_SHED_NANOS)
-        ? commitNanos
-        : waitNanos + leader.getLastSyncNanos() + commitNanos - syncWaitNanos;
+    if (commitNanos == 0 || waitNanos <= Math.max(syncWaitNanos, PROMPT_SHED_NANOS)) {
+      return commitNanos;
+    }
+    long slowSyncNanos = commitLatency.getSlowSyncNanos();
+    if (slowSyncNanos > 0 && commitLatency.hasPendingCommits()) {
+      // Slow syncs follow each other, so the booking misses a known number of them.
+      return commitNanos + ((waitNanos - syncWaitNanos) / slowSyncNanos + 1) * slowSyncNanos;
+    }
+    return waitNanos + leader.getLastSyncNanos() + commitNanos - syncWaitNanos;
   }
 
   /** Without a round in progress the read is admitted, and renews the estimate. */
@@ -233,6 +249,7 @@ final class LeaderQueries {
           startNanos,
           () -> {
             pendingBookings.remove(query);
+            bookingsByRequest.remove(query.request, query);
             query.sendReply(result);
             finishCommit(commit);
           });
@@ -290,11 +307,15 @@ final class LeaderQueries {
         return;
       }
       responder = stage.trackDownstream(context, responder);
-      if (!(request instanceof BookSeat)) {
+      if (!(request instanceof BookSeat booking)) {
         round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
         pendingBookings.add(this);
+        // All attempts with one request id have the same result.
+        if (controls.get().coalescesBookings() && booking.requestId() != BookSeat.NO_REQUEST_ID) {
+          bookingsByRequest.putIfAbsent(booking, this);
+        }
         batcher.addBooking(
             this, queryLoop.nanoTime(), deadline.getExpiryNanos(), leader.getLastSyncNanos());
       } else {
@@ -332,6 +353,15 @@ final class LeaderQueries {
       long replicationNanos =
           request instanceof BookSeat ? predictCommitNanos(waitNanos) : predictReadNanos();
       return LATENCY_MARGIN * (double) replicationNanos > Math.max(0, deadline.getRemainingNanos());
+    }
+
+    void addResponder(Responder next) {
+      Responder previous = responder;
+      responder =
+          reply -> {
+            previous.reply(reply);
+            next.reply(reply);
+          };
     }
 
     void sendReply(Message reply) {

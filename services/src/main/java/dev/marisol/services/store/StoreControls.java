@@ -6,12 +6,12 @@ import dev.marisol.services.store.replication.ReplicaTiming;
  * What the control set changes in a replica.
  *
  * @param transfersLeadership whether leadership moves to a follower that serves callers better
- * @param listsSoldOutBookings whether a conflict on a sold-out train carries its booking ids
+ * @param coalescesBookings whether a conflict on a sold-out train carries its booking ids, and a further attempt of a booking that is being replicated waits for that one
  * @param refusesLateQueries whether a query that replication would make late is shed
  */
 public record StoreControls(
     boolean transfersLeadership,
-    boolean listsSoldOutBookings,
+    boolean coalescesBookings,
     boolean refusesLateQueries,
     long riderTimeoutNanos,
     ReplicaTiming timing) {
@@ -23,12 +23,12 @@ public record StoreControls(
 
   public static StoreControls create(
       boolean hasFailover,
-      boolean listsSoldOutBookings,
+      boolean coalescesBookings,
       boolean refusesLateQueries,
       long riderTimeoutNanos) {
     return new StoreControls(
         hasFailover,
-        listsSoldOutBookings,
+        coalescesBookings,
         refusesLateQueries,
         riderTimeoutNanos,
         new ReplicaTiming(hasFailover ? SUSPENSION_DELAY_TICKS : 0));

@@ -275,7 +275,7 @@ public final class StoreService implements Service {
       // Callers would take UNAVAILABLE for a fault of this replica, and look for another leader.
       metrics.increment(Metric.SHED);
       responder.reply(Refusal.SHED);
-    } else if (query instanceof BookSeat && controls.listsSoldOutBookings()) {
+    } else if (query instanceof BookSeat && controls.coalescesBookings()) {
       leaderQueries.submitQuery(
           query, context, reply -> responder.reply(attachSoldOutIds(query.key(), reply)));
     } else {

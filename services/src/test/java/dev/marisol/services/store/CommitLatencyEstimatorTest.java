@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Test;
 
 class CommitLatencyEstimatorTest {
   private long nowNanos;
+  private long lastSyncNanos;
   private final CommitLatencyEstimator estimator =
-      new CommitLatencyEstimator(() -> nowNanos, () -> 0);
+      new CommitLatencyEstimator(() -> nowNanos, () -> 0, () -> lastSyncNanos);
   private final Queue<CommitLatencyEstimator.Commit> commits = new ArrayDeque<>();
 
   /** A first commit loads classes, and those that queued behind it share the next sync. */
@@ -31,6 +32,24 @@ class CommitLatencyEstimatorTest {
 
     finishCommitAfter(410);
     assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(410));
+  }
+
+  @Test
+  void entryThatMissedOneSlowSyncDoesNotPredictTheNextBatch() {
+    lastSyncNanos = MILLISECONDS.toNanos(400);
+    startCommits(1);
+    nowNanos += MILLISECONDS.toNanos(410);
+    startCommits(1);
+    nowNanos += MILLISECONDS.toNanos(380);
+    assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(400));
+
+    finishCommitAfter(25);
+    finishCommitAfter(0);
+    assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(405));
+
+    startCommits(1);
+    nowNanos += MILLISECONDS.toNanos(1500);
+    assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(1100));
   }
 
   @Test

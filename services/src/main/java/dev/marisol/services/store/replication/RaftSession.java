@@ -60,6 +60,7 @@ final class RaftSession implements Leader {
   private final LeadershipTransfer transfer;
   private final MessageRouter router;
   private final CommitResults results;
+  private final FlushScheduler flushes;
   private final Proposals proposals;
   private final Replacements replacements;
   private ReplicaStatus status = ReplicaStatus.withoutLeader(0);
@@ -86,6 +87,7 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop(), this::recordTruncation);
     RestoredRaftState restoredState = store.restoreState(context.identity());
+    flushes = new FlushScheduler(context.loop(), () -> directory.getLog().getLastPosition().index(), () -> runStep(this::flushLog));
     results = new CommitResults(directory, onLedgerFlushed);
     // The results need not wait for the syncs of a snapshot.
     stateMachine =
@@ -97,7 +99,7 @@ final class RaftSession implements Leader {
             store,
             stateMachine,
             new OutboundTransport(),
-            this::scheduleFlush,
+            flushes::scheduleFlush,
             context.snapshotInterval());
     restarts = new RestartDetector(gate.getIncarnation(), this::discardPromises);
     calls = new RaftCalls(node, context, restarts, store, task -> runStep(task::run));
@@ -120,7 +122,7 @@ final class RaftSession implements Leader {
             followers,
             snapshotTransfer,
             store,
-            this::scheduleFlush);
+            flushes::scheduleFlush);
   }
 
   /** Starts MicroRaft. The pre-vote that it sends is dropped, and nothing ever answers it. */
@@ -227,6 +229,7 @@ final class RaftSession implements Leader {
   void receiveRequest(Message request, Responder responder) {
     if (!(request instanceof AdmitLearner admission)) {
       runStep(() -> router.receiveRequest(request, responder));
+      flushes.onRequestHandled();
     } else if (isServing()) {
       runStep(() -> replacements.admitLearner(admission));
     }
@@ -315,10 +318,6 @@ final class RaftSession implements Leader {
         context.createUniqueId(), directory.getLog().getLastPosition().term() <= coldStartTerm);
   }
 
-  private void scheduleFlush() {
-    context.loop().schedule(0, () -> runStep(this::flushLog));
-  }
-
   private void proposeBatch(List<Proposal> batch) {
     if (status.leader() == null) {
       batch.forEach(proposal -> proposal.onResult().accept(new NotLeader(status.leaderReplica())));
@@ -348,6 +347,10 @@ final class RaftSession implements Leader {
       leaderState.flushTaskSubmitted(false);
       leaderState.flushedLogIndex(node.state().log().lastLogOrSnapshotIndex());
       context.loop().execute(() -> runStep(this::advanceCommitIndex));
+    } else if (!wasSynced
+        && context.countTicks(store.getLastSyncNanos()) > 0
+        && context.countTicks(store.getSyncNanos()) == 0) {
+      flushes.waitForBatch(store.getLastSyncNanos());
     }
   }
 
