@@ -266,6 +266,9 @@ public final class StoreService implements Service {
   }
 
   private void handleQuery(RiderRequest query, RequestContext context, Responder responder) {
+    if (leaderQueries != null && leaderQueries.getAssessment().getObservations().isTickUrgent()) {
+      transferToBetterReplica(leaderQueries);
+    }
     if (!isValid(query)) {
       responder.reply(Refusal.UNAVAILABLE);
     } else if (leaderQueries == null) {
@@ -391,6 +394,10 @@ public final class StoreService implements Service {
       return;
     }
     queryLoop.schedule(ReplicaTiming.TICK_NANOS, () -> assessLeadership(queries));
+    transferToBetterReplica(queries);
+  }
+
+  private void transferToBetterReplica(LeaderQueries queries) {
     if (controls.transfersLeadership()) {
       queries
           .getAssessment()

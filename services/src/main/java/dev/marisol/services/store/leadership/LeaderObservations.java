@@ -81,6 +81,14 @@ public final class LeaderObservations {
     maxReplicationNanos = Math.max(maxReplicationNanos, latencyNanos);
   }
 
+  /**
+   * Returns whether the assessment must not wait for its timer. That runs only after the backlog of a
+   * stall has been read, which takes a leader that is short of CPU another stall.
+   */
+  public boolean isTickUrgent() {
+    return cpuShortage.isDecisiveTick(loop.nanoTime() - lastTickNanos);
+  }
+
   void onTick() {
     long nowNanos = loop.nanoTime();
     recordLag(Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - ReplicaTiming.TICK_NANOS));
