@@ -1,11 +1,11 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.Timer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Timer;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.CallFilter;
 import dev.marisol.controls.client.Client;
@@ -205,14 +205,15 @@ public final class ShardClient implements Destination {
     long intervalNanos =
         Math.max(searchNanos, Math.min((nowNanos - firstSearchNanos) / 4, MAX_SEARCH_NANOS));
     searchEndNanos = nowNanos + intervalNanos;
-    searchTimer = loop.schedule(
-        intervalNanos,
-        () -> {
-          isSearching = false;
-          if (hasComplained || findLeader() == null) {
-            searchLeader();
-          }
-        });
+    searchTimer =
+        loop.schedule(
+            intervalNanos,
+            () -> {
+              isSearching = false;
+              if (hasComplained || findLeader() == null) {
+                searchLeader();
+              }
+            });
   }
 
   @Override

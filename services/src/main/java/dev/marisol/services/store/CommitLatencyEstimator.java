@@ -1,9 +1,9 @@
 package dev.marisol.services.store;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -13,8 +13,9 @@ import java.util.function.LongSupplier;
  * longest that a commit of the latest batch took, or has taken so far, beyond such a wait. Confined
  * to the query loop.
  *
- * <p>When disks become slow, an entry that just missed a follower's sync takes two. That says nothing
- * about the next batch. So with slow syncs the last commit of a batch counts, and not the longest.
+ * <p>When disks become slow, an entry that just missed a follower's sync takes two. That says
+ * nothing about the next batch. So with slow syncs the last commit of a batch counts, and not the
+ * longest.
  */
 final class CommitLatencyEstimator {
   private static final double RATE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -63,7 +64,10 @@ final class CommitLatencyEstimator {
         batchStartNanos = clock.nanoTime();
         batchLatencyNanos = 0;
       }
-      batchLatencyNanos = getSlowSyncNanos() > 0 ? getLatencyNanos() : Math.max(batchLatencyNanos, getLatencyNanos());
+      batchLatencyNanos =
+          getSlowSyncNanos() > 0
+              ? getLatencyNanos()
+              : Math.max(batchLatencyNanos, getLatencyNanos());
     }
 
     private long getLatencyNanos() {
@@ -82,7 +86,8 @@ final class CommitLatencyEstimator {
     }
   }
 
-  CommitLatencyEstimator(NanoClock clock, LongSupplier remainingSyncNanos, LongSupplier lastSyncNanos) {
+  CommitLatencyEstimator(
+      NanoClock clock, LongSupplier remainingSyncNanos, LongSupplier lastSyncNanos) {
     this.lastSyncNanos = lastSyncNanos;
     this.clock = clock;
     this.remainingSyncNanos = remainingSyncNanos;

@@ -1,7 +1,5 @@
 package dev.marisol.services.store;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.Deadline;
@@ -26,8 +24,10 @@ import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -71,7 +71,9 @@ final class LeaderQueries {
       ReadBarrier.RoundStarter roundStarter,
       Supplier<StoreControls> controls) {
     this.controls = controls;
-    this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos, leader::getLastSyncNanos);
+    this.commitLatency =
+        new CommitLatencyEstimator(
+            queryLoop, leader::getRemainingSyncNanos, leader::getLastSyncNanos);
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;

@@ -6,7 +6,8 @@ import dev.marisol.services.store.replication.ReplicaTiming;
  * What the control set changes in a replica.
  *
  * @param transfersLeadership whether leadership moves to a follower that serves callers better
- * @param coalescesBookings whether a conflict on a sold-out train carries its booking ids, and a further attempt of a booking that is being replicated waits for that one
+ * @param coalescesBookings whether a conflict on a sold-out train carries its booking ids, and a
+ *     further attempt of a booking that is being replicated waits for that one
  * @param refusesLateQueries whether a query that replication would make late is shed
  */
 public record StoreControls(

@@ -33,13 +33,19 @@ final class CheckedWorkload {
   private static final int KEY_COUNT = 8;
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
+  /** About 1,500 bookings/s, of which the leader gets two thirds. No key sells out. */
+  private static final long BUSY_INTERVAL_NANOS = MAX_INTERVAL_NANOS / 15;
+
+  private static final int BUSY_KEY_COUNT = 200;
+
   private final SimulatedShard shard;
+  private final boolean isBusy;
   private final SplittableRandom random;
   private final List<BookSeat> requests = new ArrayList<>();
   private final Map<BookSeat, Integer> acknowledgedSeats = new HashMap<>();
   private final Set<BookSeat> possiblySaved = new HashSet<>();
   private final Set<BookSeat> rejected = new HashSet<>();
-  private final SeatMap[] knownSold = new SeatMap[KEY_COUNT];
+  private final SeatMap[] knownSold = new SeatMap[BUSY_KEY_COUNT];
   private final List<Sale> feed = new ArrayList<>();
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
   private long knownVersion;
@@ -48,6 +54,12 @@ final class CheckedWorkload {
   private boolean stopped;
 
   CheckedWorkload(SimulatedShard shard, SplittableRandom random) {
+    this(shard, random, false);
+  }
+
+  /** A busy workload makes the leader batch its commits, and repeats pending attempts. */
+  CheckedWorkload(SimulatedShard shard, SplittableRandom random, boolean isBusy) {
+    this.isBusy = isBusy;
     this.shard = shard;
     this.random = random;
     Arrays.fill(knownSold, SeatMap.createEmpty(SimulatedShard.INVENTORY.seats()));
@@ -103,11 +115,16 @@ final class CheckedWorkload {
     if (stopped) {
       return;
     }
-    shard.world.getLoop().schedule(random.nextLong(MAX_INTERVAL_NANOS), this::sendNextRequest);
+    shard
+        .world
+        .getLoop()
+        .schedule(
+            random.nextLong(isBusy ? BUSY_INTERVAL_NANOS : MAX_INTERVAL_NANOS),
+            this::sendNextRequest);
     verifyOneLeaderPerTerm();
     // Random targets reach deposed leaders.
     int replica = random.nextBoolean() ? presumedLeader : random.nextInt(shard.replicaCount);
-    int key = random.nextInt(KEY_COUNT);
+    int key = random.nextInt(isBusy ? BUSY_KEY_COUNT : KEY_COUNT);
     switch (random.nextInt(8)) {
       case 0, 1, 2 -> readAvailability(replica, key);
       case 3 -> pollChanges(replica);
@@ -131,7 +148,7 @@ final class CheckedWorkload {
     boolean wasAcknowledged = acknowledgedSeats.containsKey(request);
     sendRequest(
         replica,
-        request,
+        isBusy && !wasAcknowledged ? request.withRequestId(request.rider() + 1) : request,
         outcome -> {
           if (outcome instanceof BookingResult result) {
             requireCondition(

@@ -3,6 +3,7 @@ package dev.marisol.services.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.EventLoop;
+import java.util.EnumSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -25,7 +26,13 @@ enum FaultSchedule {
   /** See {@link DuplicateFaults#applySplitAddresses}. */
   SPLIT_ADDRESS,
   /** {@code MIXED} or {@code RECOVERY}, with {@link ReplacementFaults}. */
-  REPLACEMENT;
+  REPLACEMENT,
+  /** {@code REPLACEMENT}, with {@link ForeignDirectories} on members and learners. */
+  FOREIGN_REPLACEMENT,
+  /** {@code REPLACEMENT}, with {@link ReplacementFaults#addTwins} in place of damaged disks. */
+  DUPLICATE_REPLACEMENT,
+  /** A short {@code REPLACEMENT}, under so many bookings that the leader commits in batches. */
+  BUSY;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
@@ -53,20 +60,32 @@ enum FaultSchedule {
       refuseConnections(shard, random.split(), haveFaultsEnded::get);
     }
     ReplacementFaults replacements = new ReplacementFaults(shard, new SplittableRandom(seed + 1));
-    if (this == REPLACEMENT) {
+    if (EnumSet.range(REPLACEMENT, BUSY).contains(this)) {
       replacements.startFaults();
     }
-    CheckedWorkload workload = new CheckedWorkload(shard, random.split());
+    CheckedWorkload workload = new CheckedWorkload(shard, random.split(), this == BUSY);
     ForeignDirectories foreign =
         new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
     if (this == FOREIGN && random.nextInt(3) == 0) {
       new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
     }
-    if (this == MIXED || this == FIREWALL || (this != RECOVERY && random.nextBoolean())) {
+    boolean hasForeignDirectories = this == FOREIGN || this == FOREIGN_REPLACEMENT;
+    if (this == FOREIGN_REPLACEMENT) {
+      replacements.addForeignDirectories(foreign);
+    }
+    if (this == DUPLICATE_REPLACEMENT) {
+      replacements.addTwins();
       new RandomShardFaults(shard, workload, foreign, random.split())
-          .applyFaults(80, this == FOREIGN);
+          .withoutDiskDamage()
+          .applyFaults(80, false);
+    } else if (this == BUSY) {
+      shard.enableCoalescing();
+      new RandomShardFaults(shard, workload, foreign, random.split()).applyFaults(20, false);
+    } else if (this == MIXED || this == FIREWALL || (this != RECOVERY && random.nextBoolean())) {
+      new RandomShardFaults(shard, workload, foreign, random.split())
+          .applyFaults(80, hasForeignDirectories);
     } else {
-      new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
+      new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, hasForeignDirectories);
     }
     haveFaultsEnded.set(true);
     replacements.endFaults();

@@ -1,13 +1,17 @@
 package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.tier.Metric;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Gives replicas the directories of another chain, or of a copy of their shard that ran by itself.
@@ -53,8 +57,26 @@ final class ForeignDirectories {
   void runOtherChain() {
     SimulatedShard other = new SimulatedShard(random.nextLong(), shard.replicaCount);
     if (installedImages.isEmpty() && random.nextInt(4) > 0) {
+      other.copyGenerations(shard);
       other.restartAll(shard.copyDisks());
+      // A copy from the middle of a replacement has the retired machine, and lacks the new one.
+      if (shard.listMachines().size() > shard.replicaCount && !tryRecover(other)) {
+        other = new SimulatedShard(random.nextLong(), shard.replicaCount);
+      }
     }
+    runChain(other);
+  }
+
+  private static boolean tryRecover(SimulatedShard copy) {
+    return copy.runUntil(
+        () ->
+            copy.findLeader() >= 0
+                && IntStream.range(0, copy.replicaCount)
+                    .allMatch(replica -> copy.getMetric(replica, Metric.STORE_RECOVERING) == 0),
+        SECONDS.toNanos(3));
+  }
+
+  private void runChain(SimulatedShard other) {
     boolean hasBookings = random.nextInt(4) > 0;
     for (int run = random.nextInt(3); run >= 0; run--) {
       other.restartAll(other.copyDisks());
@@ -75,6 +97,13 @@ final class ForeignDirectories {
     verifyRefusal(replica);
     installedImages.put(replica, images.get(replica));
     shard.restart(replica, files -> images.get(replica).files());
+  }
+
+  /** Returns a directory of {@code replica} with another chain's booking, if there is one. */
+  Optional<Map<String, byte[]>> findFiles(int replica) {
+    return isReady() && images.get(replica).hasForeignBooking()
+        ? Optional.of(images.get(replica).files())
+        : Optional.empty();
   }
 
   /** Checks the directory of {@code replica}, if it is foreign, before the caller replaces it. */

@@ -34,6 +34,8 @@ final class RandomShardFaults {
   /** For a damaged replica, a booking count that includes a booking sent after the damage. */
   private final Map<Integer, Long> repairedCounts = new HashMap<>();
 
+  private boolean damagesDisks = true;
+
   RandomShardFaults(
       SimulatedShard shard,
       CheckedWorkload workload,
@@ -44,6 +46,12 @@ final class RandomShardFaults {
     this.workload = workload;
     this.random = random;
     IntStream.range(0, shard.replicaCount).forEach(replica -> backups.add(Map.of()));
+  }
+
+  /** For a shard whose tolerated minority of damaged disks is already in use. */
+  RandomShardFaults withoutDiskDamage() {
+    damagesDisks = false;
+    return this;
   }
 
   void applyFaults(int faultCount, boolean hasForeignDirectories) {
@@ -196,7 +204,7 @@ final class RandomShardFaults {
 
   private boolean mayDamageDisk() {
     damageTimes.keySet().removeIf(this::isRepaired);
-    return damageTimes.size() < shard.replicaCount / 2;
+    return damagesDisks && damageTimes.size() < shard.replicaCount / 2;
   }
 
   private void recordDamage(int replica) {

@@ -6,18 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.store.SimulatedShard.Machine;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaPhase;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the machines of random members, whether or not they have failed, while other faults act
@@ -40,6 +44,14 @@ final class ReplacementFaults {
   /** For each retired machine, its process when its successor's gate had opened. */
   private final Map<Machine, Optional<Replica>> lastProcesses = new HashMap<>();
 
+  /** The learners that run on another chain's directory. */
+  private final Set<Machine> foreignLearners = new HashSet<>();
+
+  /** By replica, the machine of the member's generation that is not the member at present. */
+  private final Map<Integer, Machine> twins = new TreeMap<>();
+
+  private @Nullable ForeignDirectories foreign;
+  private boolean hasTwins;
   private boolean isActive;
 
   ReplacementFaults(SimulatedShard shard, SplittableRandom random) {
@@ -61,6 +73,41 @@ final class ReplacementFaults {
     applyFaults();
   }
 
+  /** Lets learners start on foreign directories too, and replace members that have one. */
+  void addForeignDirectories(ForeignDirectories directories) {
+    foreign = directories;
+  }
+
+  /**
+   * Runs a minority of the members on two machines of one generation, and moves their addresses
+   * between those. Each machine is an old disk for the other, so no further disk may be damaged.
+   */
+  void addTwins() {
+    if (!isActive) {
+      return;
+    }
+    hasTwins = true;
+    int replica = random.nextInt(shard.replicaCount / 2);
+    Machine member = shard.getMember(replica);
+    Machine twin = twins.get(replica);
+    if (twin == null) {
+      if (shard.listMachines().size() < MAX_MACHINE_COUNT - 1) {
+        Map<String, byte[]> files =
+            random.nextBoolean() ? Map.of() : member.node.getDisk().copyFiles();
+        twins.put(replica, shard.startTwin(member, files));
+      }
+    } else if (random.nextInt(3) == 0) {
+      applyFault(twin, false);
+    } else {
+      removeFaults(twin);
+      shard.setMember(twin);
+      twins.put(replica, member);
+      restoreAddressLater(shard.world.getNode(0), replica);
+      shard.listMachines().forEach(machine -> restoreAddressLater(machine.node, replica));
+    }
+    scheduleWithin(2500, this::addTwins);
+  }
+
   /** Lets every learner finish, so that every seed replaces a member. */
   void endFaults() {
     if (!isActive) {
@@ -70,12 +117,28 @@ final class ReplacementFaults {
     if (learners.isEmpty() && retiredMachines.isEmpty()) {
       learners.add(shard.startLearner(0));
     }
+    twins.values().forEach(twin -> twin.node.kill());
+    twins.clear();
     shard.listMachines().stream().filter(this::isSpare).forEach(this::removeFaults);
     shard.updateAddresses();
+    if (hasTwins) {
+      emptySkippedTwins();
+    }
     assertThat(shard.runUntil(learners::isEmpty, SECONDS.toNanos(15)))
         .as("the admission of every learner, among %s", shard.listMachines())
         .isTrue();
     shard.updateAddresses();
+  }
+
+  /** A twin is an old backup, whose uncommitted entries can look like the original of a fork. */
+  private void emptySkippedTwins() {
+    shard.runForMillis(3000);
+    for (int replica = 0; replica < shard.replicaCount / 2; replica++) {
+      if (shard.getMetric(replica, Metric.STORE_DIRECTORY_CONFLICT)
+          == DirectoryConflict.SKIPPED_ENTRIES.getCode()) {
+        shard.restart(replica, files -> Map.of());
+      }
+    }
   }
 
   private void pollLearners() {
@@ -85,6 +148,7 @@ final class ReplacementFaults {
         learners.remove(learner);
         learner.node.kill();
       } else if (learner.isInPhase(ReplicaPhase.MEMBER) && (!isActive || random.nextInt(8) == 0)) {
+        assertThat(foreignLearners).as("learners on foreign directories").doesNotContain(learner);
         learners.remove(learner);
         removeFaults(learner);
         replaceMember(member, learner);
@@ -95,7 +159,14 @@ final class ReplacementFaults {
   }
 
   private void replaceMember(Machine previous, Machine next) {
+    if (foreign != null) {
+      foreign.verifyRefusal(previous.replica);
+    }
     shard.setMember(next);
+    Machine twin = twins.remove(next.replica);
+    if (twin != null) {
+      twin.node.kill();
+    }
     // A damaged disk counts toward the tolerated minority only while its machine is the member.
     if (previous.getMetric(Metric.STORE_RECOVERING) == 0) {
       retiredMachines.add(previous);
@@ -152,8 +223,32 @@ final class ReplacementFaults {
   private void startLearner() {
     if (learners.size() < MAX_LEARNER_COUNT
         && shard.listMachines().size() < MAX_MACHINE_COUNT - 1) {
-      learners.add(shard.startLearner(random.nextInt(shard.replicaCount)));
+      Machine learner = shard.startLearner(random.nextInt(shard.replicaCount));
+      learners.add(learner);
+      if (foreign != null && random.nextInt(3) == 0) {
+        foreign.findFiles(learner.replica).ifPresent(files -> installDirectory(learner, files));
+      }
     }
+  }
+
+  /** The learner must not be admitted before its directory has been emptied. */
+  private void installDirectory(Machine learner, Map<String, byte[]> files) {
+    learner.node.kill();
+    learner.node.getDisk().restoreFiles(files);
+    learner.start();
+    foreignLearners.add(learner);
+    scheduleWithin(
+        2000,
+        () -> {
+          if (foreignLearners.remove(learner) && learners.contains(learner)) {
+            assertThat(learner.isInPhase(ReplicaPhase.MEMBER))
+                .as("%s is admitted", learner)
+                .isFalse();
+            learner.node.kill();
+            learner.node.getDisk().restoreFiles(Map.of());
+            removeFaults(learner);
+          }
+        });
   }
 
   /** Gives some members the addresses of retired machines for a while, and lets them reply. */
@@ -190,6 +285,7 @@ final class ReplacementFaults {
         if (machine.isInPhase(ReplicaPhase.LEARNER)) {
           node.kill();
           node.getDisk().restoreFiles(Map.of());
+          foreignLearners.remove(machine);
         }
       }
     }
@@ -203,7 +299,9 @@ final class ReplacementFaults {
   }
 
   private boolean isSpare(Machine machine) {
-    return learners.contains(machine) || retiredMachines.contains(machine);
+    return learners.contains(machine)
+        || retiredMachines.contains(machine)
+        || twins.containsValue(machine);
   }
 
   private void isolateMachine(Machine machine) {

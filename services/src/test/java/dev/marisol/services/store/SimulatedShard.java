@@ -74,6 +74,7 @@ final class SimulatedShard {
   private Runnable eventCheck = () -> {};
   private BooleanSupplier isToldGenerations = () -> false;
   private boolean hasControls;
+  private boolean hasCoalescing;
   private long linkBytesPerSecond;
   private long replyBytesPerSecond;
   private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
@@ -92,7 +93,9 @@ final class SimulatedShard {
     this.snapshotInterval = snapshotInterval;
     this.members = new Machine[replicaCount];
     this.invariants =
-        new RaftInvariants(replicaCount, replica -> members[replica].findRunningReplica());
+        new RaftInvariants(
+            replicaCount,
+            replica -> members[replica].hasTwin ? null : members[replica].findRunningReplica());
     Environment clientEnvironment = world.getNode(0).start();
     this.clientLoop = clientEnvironment.loop();
     for (int replica = 0; replica < replicaCount; replica++) {
@@ -129,12 +132,38 @@ final class SimulatedShard {
 
   /** Starts the next generation of {@code replica} on an empty machine without an address. */
   Machine startLearner(int replica) {
-    Machine learner =
-        new Machine(replica, world.createMachine(getNodeIndex(replica), machines.size()));
-    Arrays.stream(members).forEach(member -> learner.node.setAddress(member.node));
-    machines.add(learner);
+    Machine learner = createMachine(replica, machines.size());
     learner.start();
     return learner;
+  }
+
+  /** Starts a second machine of the generation of {@code original}, without an address. */
+  Machine startTwin(Machine original, Map<String, byte[]> files) {
+    Machine twin = createMachine(original.replica, original.node.getGeneration());
+    twin.node.getDisk().restoreFiles(files);
+    twin.hasTwin = true;
+    original.hasTwin = true;
+    twin.start();
+    return twin;
+  }
+
+  /** Replaces each member by a stopped machine with the generation that it has in {@code other}. */
+  void copyGenerations(SimulatedShard other) {
+    for (int replica = 0; replica < replicaCount; replica++) {
+      int generation = other.getNode(replica).getGeneration();
+      if (generation != getNode(replica).getGeneration()) {
+        getNode(replica).kill();
+        setMember(createMachine(replica, generation));
+      }
+    }
+    updateAddresses();
+  }
+
+  private Machine createMachine(int replica, int generation) {
+    Machine machine = new Machine(replica, world.createMachine(getNodeIndex(replica), generation));
+    Arrays.stream(members).forEach(member -> machine.node.setAddress(member.node));
+    machines.add(machine);
+    return machine;
   }
 
   /**
@@ -212,6 +241,11 @@ final class SimulatedShard {
   void enableFailover(long riderTimeoutMillis) {
     hasControls = true;
     riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);
+    Arrays.stream(members).forEach(member -> member.service.setControls(createControls()));
+  }
+
+  void enableCoalescing() {
+    hasCoalescing = true;
     Arrays.stream(members).forEach(member -> member.service.setControls(createControls()));
   }
 
@@ -448,7 +482,7 @@ final class SimulatedShard {
 
   private StoreControls createControls() {
     return StoreControls.create(
-        hasControls, false, hasControls, createSettings().riderTimeoutNanos());
+        hasControls, hasCoalescing, hasControls, createSettings().riderTimeoutNanos());
   }
 
   private ChainSettings createSettings() {
@@ -480,6 +514,9 @@ final class SimulatedShard {
     private StoreService service;
     private EventLoop queryLoop;
     private Metrics metrics;
+
+    /** Such a machine may lack committed entries, so it is no part of a checked majority. */
+    private boolean hasTwin;
 
     private Machine(int replica, SimulatedNode node) {
       this.replica = replica;

@@ -28,7 +28,11 @@ class StoreRandomFaultsTest {
     "SPLIT_ADDRESS, 3",
     "SPLIT_ADDRESS, 5",
     "REPLACEMENT, 3",
-    "REPLACEMENT, 5"
+    "REPLACEMENT, 5",
+    "FOREIGN_REPLACEMENT, 3",
+    "DUPLICATE_REPLACEMENT, 3",
+    "DUPLICATE_REPLACEMENT, 5",
+    "BUSY, 3"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     Seeds.streamSeeds(25).parallel().forEach(seed -> schedule.runSeed(seed, replicaCount));

@@ -49,7 +49,9 @@ final class CpuShortageDetector {
     tickRequestCount = 0;
   }
 
-  /** Returns whether a tick that ran {@code intervalNanos} after the last could prove a shortage. */
+  /**
+   * Returns whether a tick that ran {@code intervalNanos} after the last could prove a shortage.
+   */
   boolean isDecisiveTick(long intervalNanos) {
     return stalledTickCount == MIN_STALLED_TICK_COUNT - 1 && intervalNanos > MIN_STALLED_TICK_NANOS;
   }

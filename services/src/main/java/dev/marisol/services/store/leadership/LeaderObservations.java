@@ -82,8 +82,8 @@ public final class LeaderObservations {
   }
 
   /**
-   * Returns whether the assessment must not wait for its timer. That runs only after the backlog of a
-   * stall has been read, which takes a leader that is short of CPU another stall.
+   * Returns whether the assessment must not wait for its timer. That runs only after the backlog of
+   * a stall has been read, which takes a leader that is short of CPU another stall.
    */
   public boolean isTickUrgent() {
     return cpuShortage.isDecisiveTick(loop.nanoTime() - lastTickNanos);

@@ -4,7 +4,8 @@ import dev.marisol.runtime.EventLoop;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a replica syncs its log: after its queued input, so that all of that shares the sync.
+ * Decides when a replica syncs its log: after its queued input, so that all of that shares the
+ * sync.
  *
  * <p>After its first slow sync, a follower also waits briefly for its leader's next batch. If it
  * began another sync for the few entries that were already on their way, it would finish that batch

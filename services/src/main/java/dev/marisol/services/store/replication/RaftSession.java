@@ -87,7 +87,11 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop(), this::recordTruncation);
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    flushes = new FlushScheduler(context.loop(), () -> directory.getLog().getLastPosition().index(), () -> runStep(this::flushLog));
+    flushes =
+        new FlushScheduler(
+            context.loop(),
+            () -> directory.getLog().getLastPosition().index(),
+            () -> runStep(this::flushLog));
     results = new CommitResults(directory, onLedgerFlushed);
     // The results need not wait for the syncs of a snapshot.
     stateMachine =
