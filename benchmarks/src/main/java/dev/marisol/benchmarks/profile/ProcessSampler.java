@@ -100,7 +100,7 @@ final class ProcessSampler {
 
     double userSeconds = times.userSeconds() - previous.userSeconds();
     double kernelSeconds = times.kernelSeconds() - previous.kernelSeconds();
-    if (EVENT_LOOP_NAMES.contains(threadName)) {
+    if (EVENT_LOOP_NAMES.contains(threadName.split("-", 2)[0])) {
       seconds.merge(Activity.USER, userSeconds, Double::sum);
       seconds.merge(Activity.KERNEL, kernelSeconds, Double::sum);
       seconds.merge(

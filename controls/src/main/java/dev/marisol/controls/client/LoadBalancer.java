@@ -50,12 +50,7 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
 
   @Override
   public void sendCall(Call<Q> call, ReplyListener<R> listener) {
-    int index =
-        selector.selectEndpoint(
-            affinity.getHomeIndex(call.request()),
-            affinity.getSubstituteHash(call.request()),
-            call.route(),
-            call.context().isRetry());
+    int index = selectReplica(call.request(), call.route(), call.context().isRetry());
     if (index == EndpointSelector.NO_ENDPOINT) {
       scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
       return;
@@ -73,9 +68,9 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
    * {@link EndpointSelector#NO_ENDPOINT}. With {@link #recordReply}, it lets a caller that keeps
    * the state of its attempts itself send them without {@link #sendCall}.
    */
-  public int selectReplica(Q request, Route route) {
+  public int selectReplica(Q request, Route route, boolean isRetry) {
     return selector.selectEndpoint(
-        affinity.getHomeIndex(request), affinity.getSubstituteHash(request), route);
+        affinity.getHomeIndex(request), affinity.getSubstituteHash(request), route, isRetry);
   }
 
   /**

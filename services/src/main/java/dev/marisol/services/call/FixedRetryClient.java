@@ -99,7 +99,7 @@ final class FixedRetryClient implements RequestHandler {
       if (!current.equals(members)) {
         members = current;
       }
-      endpointIndex = current.getBalancer().selectReplica(request, route);
+      endpointIndex = current.getBalancer().selectReplica(request, route, isRetry());
       if (endpointIndex == EndpointSelector.NO_ENDPOINT) {
         loop.schedule(0, () -> endAttempt(Refusal.NOT_FORWARDED));
       } else {

@@ -7,32 +7,24 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.runtime.rpc.RpcResponder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool.Waiter;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The fixed pool and FIFO queue of a tier without admission control. A queued read and a held slot
- * are reused objects that refer to no new one, since a collapse keeps a million of them.
- */
+/** The fixed pool and FIFO queue of a tier without admission control. */
 public final class StaticPool {
-  private interface QueueEntry {
-    long getArrivalNanos();
-
-    void resume();
-
-    void expire();
-  }
-
   private final int maxConcurrency;
   private final long queueTimeoutNanos;
   private final EventLoop loop;
   private final Metrics metrics;
-  private final ArrayDeque<QueueEntry> queue = new ArrayDeque<>();
-  private final RefusalQueue<QueueEntry> refusedEntries;
+
+  /** Holds a queue once for each of its entries that is to be refused. */
+  private final RefusalQueue<WaitQueue> refusals;
+
+  /** While the pool is disabled, all its entries are in {@link #refusals}. */
+  private WaitQueue queue;
+
   private int activeCount;
   private boolean isDraining;
   private boolean isEnabled = true;
@@ -42,7 +34,8 @@ public final class StaticPool {
     this.queueTimeoutNanos = settings.queueTimeoutNanos();
     this.loop = loop;
     this.metrics = metrics;
-    refusedEntries = new RefusalQueue<>(loop, QueueEntry::expire);
+    refusals = new RefusalQueue<>(loop, WaitQueue::refuseLast);
+    queue = new WaitQueue(loop);
   }
 
   /** Returns this pool for one service. The services before and after a switch share its slots. */
@@ -56,11 +49,11 @@ public final class StaticPool {
       @Override
       public void requeue(Waiter waiter) {
         activeCount--;
-        if (canSkipQueue()) {
-          activeCount++;
+        if (tryAcquireSlot()) {
           waiter.onSlotAcquired();
         } else {
-          enqueueEntry(new QueuedRetry(waiter, loop.nanoTime()));
+          queue.addRetry(new QueuedRetry(waiter));
+          onEntryAdded();
         }
       }
     };
@@ -68,13 +61,16 @@ public final class StaticPool {
 
   /** A pool that admission control has replaced refuses its queue and every later retry. */
   public void setEnabled(boolean enabled) {
-    isEnabled = enabled;
-    if (!enabled) {
+    if (enabled && !isEnabled) {
+      queue = new WaitQueue(loop);
+    } else if (isEnabled && !enabled) {
       metrics.add(Metric.QUEUE_LENGTH, -queue.size());
       metrics.add(Metric.EXPIRED, queue.size());
-      queue.forEach(refusedEntries::add);
-      queue.clear();
+      for (int count = queue.size(); count > 0; count--) {
+        refusals.add(queue);
+      }
     }
+    isEnabled = enabled;
   }
 
   /** Refuses every queued request, as if its queue timeout had passed. */
@@ -82,43 +78,43 @@ public final class StaticPool {
     drainQueue(loop.nanoTime() + queueTimeoutNanos + 1);
   }
 
-  private boolean canSkipQueue() {
-    return activeCount < maxConcurrency && queue.isEmpty() && isEnabled && !isDraining;
+  private boolean tryAcquireSlot() {
+    boolean isFree = activeCount < maxConcurrency && queue.size() == 0 && isEnabled && !isDraining;
+    activeCount += isFree ? 1 : 0;
+    return isFree;
   }
 
-  private void enqueueEntry(QueueEntry entry) {
-    if (!isEnabled) {
+  private void onEntryAdded() {
+    if (isEnabled) {
+      metrics.increment(Metric.QUEUE_LENGTH);
+      drainQueue(loop.nanoTime());
+    } else {
       metrics.increment(Metric.EXPIRED);
-      refusedEntries.add(entry);
-      return;
+      refusals.add(queue);
     }
-    queue.add(entry);
-    metrics.increment(Metric.QUEUE_LENGTH);
-    drainQueue(entry.getArrivalNanos());
   }
 
   private void drainQueue(long nowNanos) {
     // A handler that replies at once re-enters here; the outer loop continues for it.
-    if (isDraining) {
+    if (isDraining || !isEnabled) {
       return;
     }
     isDraining = true;
     try {
-      while (!queue.isEmpty()) {
+      while (queue.size() > 0) {
         boolean isExpired =
             queue.size() > WorkerStage.MAX_QUEUE_LENGTH
-                || nowNanos - queue.element().getArrivalNanos() > queueTimeoutNanos;
+                || nowNanos - queue.getFirstArrivalNanos() > queueTimeoutNanos;
         if (!isExpired && activeCount >= maxConcurrency) {
           break;
         }
-        QueueEntry entry = queue.remove();
         metrics.add(Metric.QUEUE_LENGTH, -1);
         if (isExpired) {
           metrics.increment(Metric.EXPIRED);
-          entry.expire();
+          queue.refuseFirst();
         } else {
           activeCount++;
-          entry.resume();
+          queue.resumeFirst();
         }
       }
     } finally {
@@ -126,37 +122,28 @@ public final class StaticPool {
     }
   }
 
-  private final class QueuedRetry implements QueueEntry {
+  /** A request that has given up its slot, and waits for another. */
+  final class QueuedRetry {
     private final Waiter waiter;
-    private final long arrivalNanos;
 
-    QueuedRetry(Waiter waiter, long arrivalNanos) {
+    private QueuedRetry(Waiter waiter) {
       this.waiter = waiter;
-      this.arrivalNanos = arrivalNanos;
     }
 
-    @Override
-    public long getArrivalNanos() {
-      return arrivalNanos;
-    }
-
-    @Override
-    public void resume() {
+    void resume() {
       waiter.onSlotAcquired();
     }
 
-    @Override
-    public void expire() {
+    void refuse() {
       activeCount++; // The reply releases a slot.
       waiter.onWaitExpired();
     }
   }
 
-  private final class PooledHandler implements RequestHandler {
+  private final class PooledHandler implements RequestHandler, WaitQueue.Target {
     private final ConcurrencyPool servicePool;
     private final RequestHandler handler;
     private final FreeList<Slot> slots = new FreeList<>(Slot::new);
-    private final FreeList<QueuedRequest> queuedRequests = new FreeList<>(QueuedRequest::new);
 
     PooledHandler(ConcurrencyPool servicePool, RequestHandler handler) {
       this.servicePool = servicePool;
@@ -166,20 +153,25 @@ public final class StaticPool {
     @Override
     public void handle(Message request, RequestContext context, Responder responder) {
       servicePool.recordRequest();
-      if (canSkipQueue()) {
-        activeCount++;
+      if (tryAcquireSlot()) {
         startRequest(request, context, responder);
       } else {
-        QueuedRequest entry = queuedRequests.acquire();
-        entry.store(request, context, responder);
-        enqueueEntry(entry);
+        queue.addRequest(this, request, context, responder);
+        onEntryAdded();
       }
     }
 
-    private void startRequest(Message request, RequestContext context, Responder responder) {
+    @Override
+    public void startRequest(Message request, RequestContext context, Responder responder) {
       Slot slot = slots.acquire();
       slot.responder = responder;
       handler.handle(request, context, slot);
+    }
+
+    @Override
+    public void refuseRequest(Responder responder) {
+      responder.reply(Refusal.SHED);
+      servicePool.recordReply();
     }
 
     private final class Slot implements Responder {
@@ -193,57 +185,9 @@ public final class StaticPool {
         activeCount--;
         caller.reply(reply);
         servicePool.recordReply();
-        if (!queue.isEmpty()) {
+        if (queue.size() > 0) {
           drainQueue(loop.nanoTime());
         }
-      }
-    }
-
-    private final class QueuedRequest extends StoredRequest implements QueueEntry {
-      private long arrivalNanos;
-
-      // The components of an RpcResponder, unless another responder is stored.
-      private RpcResponder.@Nullable ReplyChannel channel;
-      private long callId;
-      private long receivedAtNanos;
-      private long clockOffsetNanos;
-
-      void store(Message request, RequestContext context, Responder responder) {
-        arrivalNanos = loop.nanoTime();
-        storeRequest(request, context);
-        if (responder instanceof RpcResponder call) {
-          channel = call.channel();
-          callId = call.callId();
-          receivedAtNanos = call.receivedAtNanos();
-          clockOffsetNanos = call.clockOffsetNanos();
-        } else {
-          storeResponder(responder);
-        }
-      }
-
-      @Override
-      public long getArrivalNanos() {
-        return arrivalNanos;
-      }
-
-      @Override
-      public void resume() {
-        startRequest(takeRequest(), loadContext(loop), releaseEntry());
-      }
-
-      @Override
-      public void expire() {
-        Message unused = takeRequest();
-        releaseEntry().reply(Refusal.SHED);
-        servicePool.recordReply();
-      }
-
-      /** Returns the responder. */
-      private Responder releaseEntry() {
-        queuedRequests.release(this);
-        return hasResponder()
-            ? takeResponder()
-            : new RpcResponder(requireNonNull(channel), callId, receivedAtNanos, clockOffsetNanos);
       }
     }
   }

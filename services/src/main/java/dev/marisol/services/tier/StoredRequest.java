@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * its context as primitive values, so the objects that they arrived in die young. Other requests
  * are rare, and are kept as they are. See journal/rpc-request-path.md.
  */
-public abstract class StoredRequest {
+public class StoredRequest {
+  /** The length of the array part that {@link #moveTo} writes. */
+  static final int VALUE_COUNT = 4;
+
   /** Null for a read. */
   private @Nullable Message otherRequest;
 
@@ -62,6 +65,28 @@ public abstract class StoredRequest {
         isRetry);
   }
 
+  /** Writes the request and its context at {@code start}, and returns what is not a read. */
+  final @Nullable Message moveTo(long[] values, int start) {
+    values[start] = startNanos;
+    values[start + 1] = timeoutNanos;
+    values[start + 2] =
+        (long) Float.floatToRawIntBits(edgeShare) << 32 | Integer.toUnsignedLong(key);
+    values[start + 3] = (long) priorityLevel << 2 | (hasDeadline ? 2 : 0) | (isRetry ? 1 : 0);
+    return otherRequest == null ? null : takeRequest();
+  }
+
+  /** Restores what {@link #moveTo} wrote and returned. */
+  final void copyFrom(long[] values, int start, @Nullable Message newOtherRequest) {
+    startNanos = values[start];
+    timeoutNanos = values[start + 1];
+    key = (int) values[start + 2];
+    edgeShare = Float.intBitsToFloat((int) (values[start + 2] >> 32));
+    priorityLevel = (byte) (values[start + 3] >> 2);
+    hasDeadline = (values[start + 3] & 2) != 0;
+    isRetry = (values[start + 3] & 1) != 0;
+    otherRequest = newOtherRequest;
+  }
+
   protected final Priority loadPriority() {
     return new Priority(Byte.toUnsignedInt(priorityLevel));
   }
@@ -80,10 +105,6 @@ public abstract class StoredRequest {
 
   protected final void storeResponder(Responder newResponder) {
     responder = newResponder;
-  }
-
-  protected final boolean hasResponder() {
-    return responder != null;
   }
 
   /** Returns the responder once. A second reply could otherwise reach another request's caller. */

@@ -80,7 +80,7 @@ class StaticPoolTest {
   }
 
   @Test
-  void restoresEachQueuedRequestWithItsContextAndCallerFromReusedEntries() {
+  void restoresEachQueuedRequestWithItsContextAndCallerAsTheRingGrowsAndWraps() {
     EventLoop loop = new SimulatedWorld(1, 1).getNode(0).start().loop();
     List<Object> received = new ArrayList<>();
     Queue<Runnable> completions = new ArrayDeque<>();
@@ -98,7 +98,9 @@ class StaticPoolTest {
     List<Object> expectedReplies = new ArrayList<>();
     for (int key = 1; key < 1000; key++) {
       Message request =
-          random.nextBoolean() ? new ReadAvailability(key) : new BookSeat(key, "id", key, 0);
+          random.nextBoolean()
+              ? new ReadAvailability(key, 1f / key)
+              : new BookSeat(key, "id", key, 0);
       RequestContext context =
           new RequestContext(
               random.nextBoolean() ? Deadline.NONE : Deadline.of(loop, -key, 2L * key),
@@ -109,7 +111,7 @@ class StaticPoolTest {
       expectedReplies.add(isRpc ? new Frame.Reply(key, 7, -key, request) : request);
       handler.handle(
           request, context, isRpc ? new RpcResponder(channel, key, -key, 0) : replies::add);
-      while (!completions.isEmpty() && (random.nextBoolean() || key == 999)) {
+      while (!completions.isEmpty() && (random.nextInt(3) == 0 || key == 999)) {
         completions.remove().run();
       }
     }
