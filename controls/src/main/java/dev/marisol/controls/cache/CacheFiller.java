@@ -1,7 +1,5 @@
 package dev.marisol.controls.cache;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
@@ -19,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads keys within the headroom of their source, and stores the values with a jittered TTL. */
 final class CacheFiller<K, V> {
-  private final CacheStore<K, V> store;
+  private final CacheStores<K, V> stores;
   private final CacheLoader<K, V> loader;
   private final Function<? super K, ? extends BacklogSource> backlogs;
   private final @Nullable QueueDelayLimit configuredLimit;
@@ -49,11 +46,11 @@ final class CacheFiller<K, V> {
 
   CacheFiller(
       LookAsideCacheBuilder<K, V> builder,
-      CacheStore<K, V> store,
+      CacheStores<K, V> stores,
       FreshnessFloors<K> floors,
       LoadContexts contexts) {
     BacklogSource measured = new MeasuredBacklog(builder.scheduler);
-    this.store = store;
+    this.stores = stores;
     this.floors = floors;
     this.contexts = contexts;
     this.isTransient = builder.isTransient;
@@ -76,40 +73,45 @@ final class CacheFiller<K, V> {
         .hasHeadroom(Priority.BACKGROUND, Deadline.NONE);
   }
 
-  /** Starts a load of a key that can still be served, or returns null if one is in progress. */
-  @Nullable CompletableFuture<CacheEntry<V>> tryRefresh(K key, RequestContext context) {
-
+  /**
+   * Starts a load of a key that can still be served. Returns false, and never calls {@code
+   * callback}, if one is in progress.
+   */
+  boolean tryRefresh(K key, RequestContext context, CacheCallback<CacheEntry<V>> callback) {
     if (!refreshingKeys.add(key)) {
-      return null;
+      return false;
     }
-    CompletableFuture<CacheEntry<V>> refresh =
-        fill(
-            key,
-            context.withPriority(Priority.BACKGROUND),
-            Deadline.NEVER,
-            /* failsAtDeadline= */ true);
-    CompletableFuture<CacheEntry<V>> recorded = new CompletableFuture<>();
-    Stages.subscribe(
-        refresh,
-        entry -> {
-          refreshingKeys.remove(key);
-          isRefreshFailing.set(false);
-          recorded.complete(entry);
-        },
-        failure -> {
-          refreshingKeys.remove(key);
-          try {
-            if (mayMeanAbsence(failure)) {
-              store.invalidate(key);
+    fill(
+        key,
+        context.withPriority(Priority.BACKGROUND),
+        Deadline.NEVER,
+        /* failsAtDeadline= */ true,
+        new CacheCallback<>() {
+          @Override
+          public void onValue(CacheEntry<V> entry) {
+            refreshingKeys.remove(key);
+            if (isRefreshFailing.get()) {
+              isRefreshFailing.set(false);
             }
-            if (!(failure instanceof NoSuchElementException)) {
-              reportFailedRefresh(failure);
+            callback.onValue(entry);
+          }
+
+          @Override
+          public void onFailure(Throwable failure) {
+            refreshingKeys.remove(key);
+            try {
+              if (mayMeanAbsence(failure)) {
+                stores.invalidate(key);
+              }
+              if (!(failure instanceof NoSuchElementException)) {
+                reportFailedRefresh(failure);
+              }
+            } finally {
+              callback.onFailure(failure);
             }
-          } finally {
-            recorded.completeExceptionally(failure);
           }
         });
-    return recorded;
+    return true;
   }
 
   /** Returns whether {@code failure} could be the source's answer that the key has no value. */
@@ -122,8 +124,12 @@ final class CacheFiller<K, V> {
    *
    * @param failsAtDeadline whether to stop waiting at the deadline; a later value is still stored
    */
-  CompletableFuture<CacheEntry<V>> fill(
-      K key, RequestContext context, long callerTimeoutNanos, boolean failsAtDeadline) {
+  void fill(
+      K key,
+      RequestContext context,
+      long callerTimeoutNanos,
+      boolean failsAtDeadline,
+      CacheCallback<CacheEntry<V>> callback) {
     BacklogSource backlog = backlogs.apply(key);
     if (isPaced
         && !pacer.tryAdmitLoad(
@@ -131,58 +137,105 @@ final class CacheFiller<K, V> {
             context,
             callerTimeoutNanos)) {
       listener.accept(CacheEvent.LOAD_PACED);
-      return failedFuture(new UnsentLoadException());
+      callback.onFailure(new UnsentLoadException());
+      return;
     }
-    AtomicLong startNanos = new AtomicLong(floors.dateLoad(key));
-    CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();
     BacklogSource.Call call =
         failsAtDeadline || !isPaced ? backlog.recordStart() : recordBoundedCall(backlog, context);
-    CompletionStage<V> load =
-        Stages.startIsolated(
+    new Load(key, context, failsAtDeadline, call, callback).start();
+  }
+
+  /** One call of the loader. It ends with the loader's outcome, or at its deadline. */
+  private final class Load extends OnceCallback<V> {
+    private final K key;
+    private final RequestContext context;
+    private final boolean failsAtDeadline;
+    private final BacklogSource.Call call;
+    private final CacheCallback<CacheEntry<V>> callback;
+    private volatile long startNanos;
+
+    Load(
+        K key,
+        RequestContext context,
+        boolean failsAtDeadline,
+        BacklogSource.Call call,
+        CacheCallback<CacheEntry<V>> callback) {
+      this.key = key;
+      this.context = context;
+      this.failsAtDeadline = failsAtDeadline;
+      this.call = call;
+      this.callback = callback;
+      this.startNanos = floors.dateLoad(key);
+    }
+
+    void start() {
+      if (loader instanceof CallbackCacheLoader<K, V> callbackLoader) {
+        try {
+          callbackLoader.startLoad(key, context, this);
+        } catch (RuntimeException | Error failure) {
+          onFailure(failure);
+        }
+      } else {
+        startWithFuture();
+      }
+      if (failsAtDeadline) {
+        runIfUnfinished(
             scheduler,
-            getCancellationDelayNanos(context.deadline()),
-            () -> startLoad(key, context));
-    if (load instanceof QueuedLoad<V> queued) {
-      queued.setStartListener(() -> startNanos.set(floors.dateLoad(key)));
+            context.deadline().getRemainingNanos(),
+            () -> failLoad(new ShedException(ShedReason.DEADLINE_EXPIRED)));
+      }
     }
-    Stages.subscribe(
-        load,
-        value ->
-            Stages.runIsolated(() -> loaded.complete(storeValue(key, value, startNanos.get()))),
-        failure -> {
-          if (mayMeanAbsence(failure)) {
-            floors.recordLoad(key, startNanos.get());
-          }
-          // The loader's own timer for this deadline may run before the one below.
-          boolean isLate =
-              failsAtDeadline
-                  && context.deadline().isExpired()
-                  && !(failure instanceof ShedException)
-                  && !mayMeanAbsence(failure);
-          Stages.runIsolated(
-              () ->
-                  loaded.completeExceptionally(
-                      isLate ? new ShedException(ShedReason.DEADLINE_EXPIRED) : failure));
-        });
-    if (failsAtDeadline) {
-      Stages.runIfIncomplete(
-          loaded,
-          scheduler,
-          context.deadline().getRemainingNanos(),
-          () -> loaded.completeExceptionally(new ShedException(ShedReason.DEADLINE_EXPIRED)));
+
+    @Override
+    public void onValue(V value) {
+      CacheEntry<V> entry;
+      try {
+        entry = storeValue(key, value, startNanos);
+      } catch (RuntimeException | Error failure) {
+        onFailure(failure);
+        return;
+      }
+      if (tryFinish()) {
+        call.recordEnd(true);
+        callback.onValue(entry);
+      }
     }
-    CompletableFuture<CacheEntry<V>> recorded = new CompletableFuture<>();
-    Stages.subscribe(
-        loaded,
-        entry -> {
-          call.recordEnd(true);
-          recorded.complete(entry);
-        },
-        failure -> {
-          call.recordEnd(failure instanceof NoSuchElementException);
-          recorded.completeExceptionally(failure);
-        });
-    return recorded;
+
+    @Override
+    public void onFailure(Throwable failure) {
+      if (mayMeanAbsence(failure)) {
+        floors.recordLoad(key, startNanos);
+      }
+      // The loader's own timer for this deadline may run before that of this load.
+      boolean isLate =
+          failsAtDeadline
+              && context.deadline().isExpired()
+              && !(failure instanceof ShedException)
+              && !mayMeanAbsence(failure);
+      failLoad(isLate ? new ShedException(ShedReason.DEADLINE_EXPIRED) : failure);
+    }
+
+    private void startWithFuture() {
+      CompletionStage<V> value =
+          Stages.startIsolated(
+              scheduler,
+              getCancellationDelayNanos(context.deadline()),
+              () -> startLoad(key, context));
+      if (value instanceof QueuedLoad<V> queued) {
+        queued.setStartListener(() -> startNanos = floors.dateLoad(key));
+      }
+      Stages.subscribe(
+          value,
+          loaded -> Stages.runIsolated(() -> onValue(loaded)),
+          failure -> Stages.runIsolated(() -> onFailure(failure)));
+    }
+
+    private void failLoad(Throwable failure) {
+      if (tryFinish()) {
+        call.recordEnd(failure instanceof NoSuchElementException);
+        callback.onFailure(failure);
+      }
+    }
   }
 
   /** After {@code deadline} the key can be loaded again, so hung calls would accumulate. */
@@ -256,10 +309,10 @@ final class CacheFiller<K, V> {
             scheduler.nanoTime() + (long) (factor * (double) ttlNanos.applyAsLong(value)));
     if (floors.mayStore(key, entry.currentAtNanos())) {
       floors.recordValue(key, entry.currentAtNanos());
-      store.put(key, entry);
+      stores.put(key, entry);
       if (!floors.mayStore(key, entry.currentAtNanos())) {
         // Another thread's invalidation or later value may have reached the store before this one.
-        store.invalidate(key);
+        stores.invalidate(key);
       }
       // A refresh has no caller that would record it.
       floors.recordLoad(key, entry.currentAtNanos());

@@ -9,11 +9,10 @@ import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: the store, then the loader if the store has nothing that may be served. */
-final class CacheRead<K, V> {
+final class CacheRead<K, V> extends OnceCallback<CacheLookup<V>> {
   /** The longest that a caller waits for a refresh while it could have the expired entry. */
   private static final long MAX_REFRESH_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
@@ -22,7 +21,7 @@ final class CacheRead<K, V> {
 
   /** What all reads of one cache share. */
   record Shared<K, V>(
-      CacheStore<K, V> store,
+      CacheStores<K, V> stores,
       CacheFiller<K, V> filler,
       StalenessBound<K> bound,
       Expiry expiry,
@@ -44,9 +43,9 @@ final class CacheRead<K, V> {
   private final RequestContext context;
 
   private final boolean isCoalesced;
-  private final CompletableFuture<Result<V>> result = new CompletableFuture<>();
+  private final @Nullable CacheLookup<V> nearLookup;
+  private final CacheCallback<Result<V>> callback;
   private final int requestCount;
-  private boolean isStarted;
 
   /** The key's last invalidation before the start. A lagging replica can give an earlier value. */
   private long invalidationNanos;
@@ -62,32 +61,46 @@ final class CacheRead<K, V> {
       K key,
       RequestContext callerContext,
       int requestCount,
-      boolean isCoalesced) {
+      boolean isCoalesced,
+      @Nullable CacheLookup<V> nearLookup,
+      CacheCallback<Result<V>> callback) {
     this.shared = shared;
     this.key = key;
     this.callerContext = callerContext;
     this.context = isCoalesced ? shared.contexts().detach(callerContext) : callerContext;
     this.requestCount = requestCount;
     this.isCoalesced = isCoalesced;
+    this.nearLookup = nearLookup;
+    this.callback = callback;
   }
 
-  /** Returns, to the thread that created this read, whether it has called {@link #start}. */
-  boolean isStarted() {
-    return isStarted;
+  void start() {
+    try {
+      invalidationNanos = shared.bound().floors().getInvalidationNanos(key);
+      minOrderedNanos = shared.bound().floors().getMinOrderedNanos(key);
+      mayWaitForReplica = shared.bound().floors().isSkewed(key, minOrderedNanos);
+      Stages.lookUp(shared.stores().main(), key, context, this);
+    } catch (RuntimeException | Error failure) {
+      onFailure(failure);
+    }
   }
 
-  /** Starts with {@code lookup}, which asks the stores in the context that it is given. */
-  CompletableFuture<Result<V>> start(
-      Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
-    isStarted = true;
-    invalidationNanos = shared.bound().floors().getInvalidationNanos(key);
-    minOrderedNanos = shared.bound().floors().getMinOrderedNanos(key);
-    mayWaitForReplica = shared.bound().floors().isSkewed(key, minOrderedNanos);
-    Stages.subscribe(
-        Stages.startIsolated(() -> lookup.apply(context)),
-        this::onLookup,
-        result::completeExceptionally);
-    return result;
+  /** Receives the lookup of the main store. */
+  @Override
+  public void onValue(CacheLookup<V> lookup) {
+    try {
+      onLookup(shared.stores().mergeLookups(key, context, lookup, nearLookup));
+    } catch (RuntimeException | Error failure) {
+      onFailure(failure);
+    }
+  }
+
+  /** Ends the read. Every exception leads here, or the coalescer would keep the read forever. */
+  @Override
+  public void onFailure(Throwable failure) {
+    if (tryFinish()) {
+      callback.onFailure(failure);
+    }
   }
 
   private void onLookup(CacheLookup<V> lookup) {
@@ -99,18 +112,12 @@ final class CacheRead<K, V> {
       if (lookup instanceof CacheLookup.Unavailable<V> silence && silence.retry() != null) {
         raceStore(silence.retry().get());
       } else {
-        loadValue(rankLoad(), result::completeExceptionally);
+        loadValue(rankLoad(), this::onFailure);
       }
     } else if (entry.ttlNanos() > 0) {
       finishRead(new Result<>(entry, true));
     } else {
-      Stages.subscribe(
-          resolveExpired(entry),
-          this::finishRead,
-          failure -> {
-            shared.listener().accept(CacheEvent.MISS);
-            result.completeExceptionally(failure);
-          });
+      new Refresh(entry).start();
     }
   }
 
@@ -135,7 +142,7 @@ final class CacheRead<K, V> {
           }
           isAnswered.complete(entry != null);
         },
-        result::completeExceptionally);
+        this::onFailure);
     loadValue(
         context.withPriority(Priority.BACKGROUND),
         failure ->
@@ -146,7 +153,7 @@ final class CacheRead<K, V> {
                     repeatLoad(failure);
                   }
                 },
-                result::completeExceptionally));
+                this::onFailure));
   }
 
   /**
@@ -155,13 +162,11 @@ final class CacheRead<K, V> {
    */
   private void repeatLoad(Throwable firstFailure) {
     if (firstFailure instanceof UnsentLoadException) {
-      loadValue(rankLoad(), result::completeExceptionally);
+      loadValue(rankLoad(), this::onFailure);
     } else {
       loadValue(
           rankLoad().asRetry(),
-          failure ->
-              result.completeExceptionally(
-                  shared.filler().mayMeanAbsence(failure) ? failure : firstFailure));
+          failure -> onFailure(shared.filler().mayMeanAbsence(failure) ? failure : firstFailure));
     }
   }
 
@@ -169,19 +174,33 @@ final class CacheRead<K, V> {
     return context.withPriority(shared.ranker().rankLoad(context.priority(), requestCount));
   }
 
-  private void loadValue(RequestContext loadContext, Consumer<Throwable> onFailure) {
+  private void loadValue(RequestContext loadContext, Consumer<Throwable> onLoadFailure) {
     long startNanos = shared.scheduler().nanoTime();
-    Stages.subscribe(
-        shared
-            .filler()
-            .fill(key, loadContext, callerContext.deadline().getTimeoutNanos(), isCoalesced),
-        this::onLoad,
-        failure -> {
-          boolean isStaleAbsence =
-              failure instanceof NoSuchElementException
-                  && shared.scheduler().nanoTime() - startNanos > shared.bound().maxNanos();
-          onFailure.accept(isStaleAbsence ? new StaleValueException() : failure);
-        });
+    shared
+        .filler()
+        .fill(
+            key,
+            loadContext,
+            callerContext.deadline().getTimeoutNanos(),
+            isCoalesced,
+            new CacheCallback<>() {
+              @Override
+              public void onValue(CacheEntry<V> entry) {
+                try {
+                  onLoad(entry);
+                } catch (RuntimeException | Error failure) {
+                  CacheRead.this.onFailure(failure);
+                }
+              }
+
+              @Override
+              public void onFailure(Throwable failure) {
+                boolean isStaleAbsence =
+                    failure instanceof NoSuchElementException
+                        && shared.scheduler().nanoTime() - startNanos > shared.bound().maxNanos();
+                onLoadFailure.accept(isStaleAbsence ? new StaleValueException() : failure);
+              }
+            });
   }
 
   /**
@@ -196,7 +215,7 @@ final class CacheRead<K, V> {
         && waitNanos < callerContext.deadline().getRemainingNanos()
         && waitNanos < context.deadline().getRemainingNanos()) {
       mayWaitForReplica = false;
-      Stages.runIfIncomplete(result, shared.scheduler(), waitNanos, this::reloadFromReplica);
+      runIfUnfinished(shared.scheduler(), waitNanos, this::reloadFromReplica);
     } else {
       completeIfFresh(new Result<>(entry, false));
     }
@@ -206,44 +225,73 @@ final class CacheRead<K, V> {
     try {
       repeatLoad(new StaleValueException());
     } catch (RuntimeException | Error failure) {
-      // A timer has no caller, and the coalescer would keep this read forever.
-      result.completeExceptionally(failure);
+      onFailure(failure);
     }
   }
 
-  /** Returns a new value if a refresh supplies one promptly, and {@code expired} otherwise. */
-  private CompletionStage<Result<V>> resolveExpired(CacheEntry<V> expired) {
-    boolean isDeferred = shared.expiry() == Expiry.DEFERRED;
+  /**
+   * Ends the read with a new value if a refresh supplies one promptly, or else with the old one.
+   */
+  private final class Refresh extends OnceCallback<CacheEntry<V>> {
+    private final CacheEntry<V> expired;
+    private final boolean isAwaited = shared.expiry() == Expiry.DEFERRED;
 
-    CompletableFuture<Result<V>> choice = new CompletableFuture<>();
-    Runnable serveExpired = () -> choice.complete(new Result<>(expired, true));
-    CompletableFuture<CacheEntry<V>> refresh =
-        isDeferred && !shared.filler().isIdle(key)
-            ? null
-            : shared.filler().tryRefresh(key, shared.contexts().detach(callerContext));
-    if (refresh == null || !isDeferred) {
-      serveExpired.run();
-      return choice;
+    Refresh(CacheEntry<V> expired) {
+      this.expired = expired;
     }
-    Stages.subscribe(
-        refresh,
-        entry ->
-            choice.complete(
-                isOrdered(entry) ? new Result<>(entry, false) : new Result<>(expired, true)),
-        failure -> {
-          if (shared.filler().mayMeanAbsence(failure)) {
-            choice.completeExceptionally(failure);
-          } else {
-            serveExpired.run();
-          }
-        });
-    long slackNanos =
-        Math.min(
-            callerContext.deadline().getRemainingNanos(),
-            shared.bound().maxNanos() - expired.ageNanos());
-    Stages.runIfIncomplete(
-        choice, shared.scheduler(), Math.min(MAX_REFRESH_WAIT_NANOS, slackNanos / 8), serveExpired);
-    return choice;
+
+    void start() {
+      boolean isStarted =
+          (!isAwaited || shared.filler().isIdle(key))
+              && shared.filler().tryRefresh(key, shared.contexts().detach(callerContext), this);
+      if (!isStarted || !isAwaited) {
+        serveExpired();
+        return;
+      }
+      long slackNanos =
+          Math.min(
+              callerContext.deadline().getRemainingNanos(),
+              shared.bound().maxNanos() - expired.ageNanos());
+      runIfUnfinished(
+          shared.scheduler(), Math.min(MAX_REFRESH_WAIT_NANOS, slackNanos / 8), this::serveExpired);
+    }
+
+    @Override
+    public void onValue(CacheEntry<V> entry) {
+      if (isAwaited) {
+        serveResult(isOrdered(entry) ? new Result<>(entry, false) : new Result<>(expired, true));
+      }
+    }
+
+    @Override
+    public void onFailure(Throwable failure) {
+      if (!isAwaited) {
+        return;
+      }
+      if (!shared.filler().mayMeanAbsence(failure)) {
+        serveExpired();
+      } else if (tryFinish()) {
+        try {
+          shared.listener().accept(CacheEvent.MISS);
+        } finally {
+          CacheRead.this.onFailure(failure);
+        }
+      }
+    }
+
+    private void serveExpired() {
+      serveResult(new Result<>(expired, true));
+    }
+
+    private void serveResult(Result<V> result) {
+      try {
+        if (tryFinish()) {
+          finishRead(result);
+        }
+      } catch (RuntimeException | Error failure) {
+        CacheRead.this.onFailure(failure);
+      }
+    }
   }
 
   private void finishRead(Result<V> outcome) {
@@ -267,9 +315,11 @@ final class CacheRead<K, V> {
       } else {
         shared.bound().floors().recordLoad(key, outcome.entry().currentAtNanos());
       }
-      result.complete(outcome);
+      if (tryFinish()) {
+        callback.onValue(outcome);
+      }
     } else {
-      result.completeExceptionally(new StaleValueException());
+      onFailure(new StaleValueException());
     }
   }
 }

@@ -1,9 +1,7 @@
 package dev.marisol.controls.cache;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.marisol.controls.RequestContext;
-import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps in a fallback store the entries that the primary store cannot take. A copy keeps the age
@@ -11,18 +9,34 @@ import java.util.concurrent.CompletionStage;
  */
 record FailoverCacheStore<K, V>(
     CacheStore<K, V> primary, CacheStore<K, V> fallback, StalenessBound<K> bound)
-    implements CacheStore<K, V> {
+    implements CallbackCacheStore<K, V> {
   @Override
-  public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
-    return primary
-        .get(key, context)
-        .thenCompose(
-            lookup ->
-                bound.findHit(key, lookup, context) != null
-                    ? completedFuture(lookup)
-                    : fallback
-                        .get(key, context)
-                        .thenApply(copy -> chooseLookup(key, context, lookup, copy)));
+  public void lookUp(K key, RequestContext context, CacheCallback<CacheLookup<V>> callback) {
+    Stages.lookUp(
+        primary,
+        key,
+        context,
+        new CacheCallback<>() {
+          /** Null until the primary store has missed, and the fallback is asked. */
+          private @Nullable CacheLookup<V> primaryLookup;
+
+          @Override
+          public void onValue(CacheLookup<V> lookup) {
+            if (primaryLookup != null) {
+              callback.onValue(chooseLookup(key, context, primaryLookup, lookup));
+            } else if (bound.findHit(key, lookup, context) != null) {
+              callback.onValue(lookup);
+            } else {
+              primaryLookup = lookup;
+              Stages.lookUp(fallback, key, context, this);
+            }
+          }
+
+          @Override
+          public void onFailure(Throwable failure) {
+            callback.onFailure(failure);
+          }
+        });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.marisol.controls.cache;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.Deadline;
@@ -14,10 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,39 +105,39 @@ public final class LookAsideCache<K, V> {
    */
   public CompletableFuture<CacheEntry<V>> getAsync(K key, RequestContext context) {
     Objects.requireNonNull(key, "key");
-    return getAsync(
+    CallbackFuture<CacheEntry<V>> outcome = new CallbackFuture<>();
+    readEntry(
         key,
         context,
-        popularity == null ? LoadRanker.UNCOUNTED : popularity.recordRequest(key.hashCode()));
+        popularity == null ? LoadRanker.UNCOUNTED : popularity.recordRequest(key.hashCode()),
+        outcome);
+    if (outcome.isDone()) {
+      return outcome;
+    }
+    CompletableFuture<CacheEntry<V>> entry = new RequestFuture<>();
+    Stages.subscribe(outcome, entry::complete, entry::completeExceptionally);
+    CurrentPermit.suspendWhilePending(entry, shared.scheduler());
+    return entry;
   }
 
   /**
-   * As {@link #getAsync(Object, RequestContext)}, for a caller that counts the requests itself. A
-   * load is ranked by {@code requestCount}, or keeps the priority of {@code context} if that is 0.
+   * As {@link #getAsync}, but passes the outcome to {@code callback}. With a {@link
+   * CallbackCacheStore} and a {@link CallbackCacheLoader}, it creates no future and reads no
+   * thread-local state.
+   *
+   * @param requestCount the key's recent requests, which the caller counts itself. It ranks a load,
+   *     which keeps the priority of {@code context} if it is 0
    */
-  public CompletableFuture<CacheEntry<V>> getAsync(
-      K key, RequestContext context, int requestCount) {
+  public void readEntry(
+      K key, RequestContext context, int requestCount, CacheCallback<CacheEntry<V>> callback) {
     Objects.requireNonNull(key, "key");
     if (requestCount < 0) {
       throw new IllegalArgumentException("requestCount must not be negative, got " + requestCount);
     }
-    if (!(shared.store() instanceof NearCacheStore<K, V> stores)) {
-      return startRead(
-          key, context, requestCount, readContext -> shared.store().get(key, readContext));
-    }
-    // Most reads end here, without the coalescer and its callbacks.
-    CompletionStage<CacheLookup<V>> nearLookup = stores.near().get(key, context);
-    CacheEntry<V> hit = stores.findHitNow(key, nearLookup, context);
-    if (hit != null) {
-      shared.bound().floors().recordValue(key, hit.currentAtNanos());
-      shared.listener().accept(CacheEvent.HIT);
-      return completedFuture(hit.withoutSkew());
-    }
-    return startRead(
-        key,
-        context,
-        requestCount,
-        readContext -> stores.continueLookup(key, readContext, nearLookup));
+    var coalescer = context.priority().isCritical() ? criticalReads : reads;
+    new CacheRequest<>(
+            shared, isCoalescing ? coalescer : null, key, context, requestCount, callback)
+        .start();
   }
 
   /**
@@ -149,42 +146,6 @@ public final class LookAsideCache<K, V> {
    */
   public void invalidate(K key) {
     shared.bound().floors().invalidate(Objects.requireNonNull(key, "key"));
-    shared.store().invalidate(key);
-  }
-
-  private CompletableFuture<CacheEntry<V>> startRead(
-      K key,
-      RequestContext context,
-      int requestCount,
-      Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
-    CacheRead<K, V> read = new CacheRead<>(shared, key, context, requestCount, isCoalescing);
-    CompletableFuture<CacheRead.Result<V>> result =
-        isCoalescing
-            ? (context.priority().isCritical() ? criticalReads : reads)
-                .joinOrStart(shared.bound().floors().getSharingKey(key), () -> read.start(lookup))
-            : read.start(lookup);
-    boolean hasJoined = !read.isStarted();
-    CompletableFuture<CacheEntry<V>> entry = new RequestFuture<>();
-    Stages.subscribe(
-        result,
-        outcome -> {
-          if (hasJoined) {
-            reportJoinedRead(outcome.toEvent());
-          }
-          entry.complete(outcome.entry().withoutSkew());
-        },
-        failure -> {
-          entry.completeExceptionally(failure);
-          if (hasJoined) {
-            reportJoinedRead(CacheEvent.MISS);
-          }
-        });
-    CurrentPermit.suspendWhilePending(entry, shared.scheduler());
-    return entry;
-  }
-
-  private void reportJoinedRead(CacheEvent outcome) {
-    shared.listener().accept(CacheEvent.COALESCED);
-    shared.listener().accept(outcome);
+    shared.stores().invalidate(key);
   }
 }

@@ -258,18 +258,14 @@ public final class LookAsideCacheBuilder<K, V> {
     if (fallback != null) {
       stores = new FailoverCacheStore<>(stores, fallback, bound);
     }
-    if (near != null) {
-
-      stores = new NearCacheStore<>(near, stores, nearCacheMode, bound);
-    }
-
+    CacheStores<K, V> allStores = new CacheStores<>(stores, near, nearCacheMode, bound);
     LoadContexts contexts =
         new LoadContexts(
             loadTimeoutNanos.orElse(SECONDS.toNanos(10)), loadTimeoutNanos.isEmpty(), scheduler);
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
-            stores,
-            new CacheFiller<>(this, stores, floors, contexts),
+            allStores,
+            new CacheFiller<>(this, allStores, floors, contexts),
             bound,
             expiry,
             contexts,

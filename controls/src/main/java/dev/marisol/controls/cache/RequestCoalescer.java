@@ -20,9 +20,36 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestCoalescer<K, V> {
   private final int maxWaitersPerKey;
-  private final ConcurrentMap<K, Waiter<V>> newestWaiters = new ConcurrentHashMap<>();
+  private final ConcurrentMap<K, Waiter> newestWaiters = new ConcurrentHashMap<>();
 
-  private record Waiter<V>(CompletableFuture<V> future, @Nullable Waiter<V> previous, int count) {}
+  /** One caller of a load. The first one receives the load's outcome, and passes it to all. */
+  private final class Waiter implements CacheCallback<V> {
+    private final K key;
+    private final CacheCallback<V> callback;
+    private final @Nullable Waiter previous;
+    private final int count;
+
+    Waiter(K key, CacheCallback<V> callback, @Nullable Waiter previous) {
+      this.key = key;
+      this.callback = callback;
+      this.previous = previous;
+      this.count = previous == null ? 1 : previous.count + 1;
+    }
+
+    @Override
+    public void onValue(V value) {
+      for (Waiter waiter = newestWaiters.remove(key); waiter != null; waiter = waiter.previous) {
+        waiter.callback.onValue(value);
+      }
+    }
+
+    @Override
+    public void onFailure(Throwable failure) {
+      for (Waiter waiter = newestWaiters.remove(key); waiter != null; waiter = waiter.previous) {
+        waiter.callback.onFailure(failure);
+      }
+    }
+  }
 
   /** Creates a coalescer that refuses more than {@code maxWaitersPerKey} callers of one load. */
   public RequestCoalescer(int maxWaitersPerKey) {
@@ -41,27 +68,17 @@ public final class RequestCoalescer<K, V> {
    * @return the load's result, or a {@link ShedException} if it has too many waiters
    */
   public CompletableFuture<V> load(K key, Supplier<? extends CompletionStage<V>> loader) {
-    return joinOrStart(
-        key,
-        () -> {
-          try (Scope unused = RequestContext.DEFAULT.attach()) {
-            return loader.get();
-          }
-        });
-  }
-
-  /** As {@link #load}, for a {@code loader} that is given its context. */
-  CompletableFuture<V> joinOrStart(K key, Supplier<? extends CompletionStage<V>> loader) {
-    CompletableFuture<V> future = new CompletableFuture<>();
-    Waiter<V> newest =
-        newestWaiters.compute(key, (unused, previous) -> addWaiter(previous, future));
-    if (newest.future() != future) {
-      future.completeExceptionally(new ShedException(ShedReason.QUEUE_FULL));
-    } else if (newest.previous() == null) {
+    CallbackFuture<V> future = new CallbackFuture<>();
+    CacheCallback<V> completion = addWaiter(key, future);
+    if (completion != null) {
       Stages.subscribe(
-          Stages.start(loader),
-          value -> completeWaiters(key, value, null),
-          failure -> completeWaiters(key, null, failure));
+          Stages.start(
+              () -> {
+                try (Scope unused = RequestContext.DEFAULT.attach()) {
+                  return loader.get();
+                }
+              }),
+          completion);
     }
     return future;
   }
@@ -71,21 +88,23 @@ public final class RequestCoalescer<K, V> {
     return newestWaiters.size();
   }
 
-  private Waiter<V> addWaiter(@Nullable Waiter<V> previous, CompletableFuture<V> future) {
-    if (previous == null) {
-      return new Waiter<>(future, null, 1);
-    }
-    return previous.count() < maxWaitersPerKey
-        ? new Waiter<>(future, previous, previous.count() + 1)
-        : previous;
-  }
-
-  private void completeWaiters(K key, @Nullable V value, @Nullable Throwable failure) {
-    for (Waiter<V> waiter = newestWaiters.remove(key); waiter != null; waiter = waiter.previous()) {
-      if (failure == null) {
-        waiter.future().complete(value);
-      } else {
-        waiter.future().completeExceptionally(failure);
+  /**
+   * Makes {@code callback} receive the outcome of the load of {@code key}. If none is in progress,
+   * the caller must start it, and pass its outcome to the returned callback exactly once.
+   */
+  @Nullable CacheCallback<V> addWaiter(K key, CacheCallback<V> callback) {
+    Waiter first = new Waiter(key, callback, null);
+    while (true) {
+      Waiter previous = newestWaiters.putIfAbsent(key, first);
+      if (previous == null) {
+        return first;
+      }
+      if (previous.count >= maxWaitersPerKey) {
+        callback.onFailure(new ShedException(ShedReason.QUEUE_FULL));
+        return null;
+      }
+      if (newestWaiters.replace(key, previous, new Waiter(key, callback, previous))) {
+        return null;
       }
     }
   }

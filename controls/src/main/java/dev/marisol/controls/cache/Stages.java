@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
@@ -41,6 +42,24 @@ final class Stages {
         });
   }
 
+  /** As {@link #subscribe(CompletionStage, Consumer, Consumer)}. */
+  static <T> void subscribe(CompletionStage<T> stage, CacheCallback<T> callback) {
+    subscribe(stage, callback::onValue, callback::onFailure);
+  }
+
+  /** Looks {@code key} up in {@code store}, with a future only if that store needs one. */
+  static <K, V> void lookUp(
+      CacheStore<K, V> store,
+      K key,
+      RequestContext context,
+      CacheCallback<CacheLookup<V>> callback) {
+    if (store instanceof CallbackCacheStore<K, V> callbackStore) {
+      callbackStore.lookUp(key, context, callback);
+    } else {
+      subscribe(startIsolated(() -> store.get(key, context)), callback);
+    }
+  }
+
   /** Runs {@code task} after {@code delayNanos}, unless {@code future} has completed by then. */
   static void runIfIncomplete(
       CompletableFuture<?> future, Scheduler scheduler, long delayNanos, Runnable task) {
@@ -72,8 +91,15 @@ final class Stages {
   }
 
   /** Runs {@code action} outside the framework's cancellation of the work that has just ended. */
-  static <T> void runIsolated(Supplier<T> action) {
-    var unused = callIsolated(null, action, 0);
+  static void runIsolated(Runnable action) {
+    var unused =
+        callIsolated(
+            null,
+            () -> {
+              action.run();
+              return true;
+            },
+            0);
   }
 
   private static <T> T callIsolated(

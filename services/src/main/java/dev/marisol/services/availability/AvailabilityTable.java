@@ -1,12 +1,11 @@
 package dev.marisol.services.availability;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheCallback;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
-import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.controls.cache.CallbackCacheStore;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Sale;
@@ -15,7 +14,6 @@ import dev.marisol.services.settings.Placement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletionStage;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * store read or from the latest poll that proves it current, whichever is later, on this process's
  * monotonic clock.
  */
-public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot> {
+public final class AvailabilityTable implements CallbackCacheStore<Integer, SeatSnapshot> {
   /** The rest of the staleness bound is left for the way back to the rider. */
   private static final double SERVABLE_SHARE = 0.95;
 
@@ -104,9 +102,10 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
   }
 
   @Override
-  public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
+  public void lookUp(
+      Integer key, RequestContext context, CacheCallback<CacheLookup<SeatSnapshot>> callback) {
     SeatSnapshot value = findValue(key);
-    return completedFuture(CacheLookup.of(value == null ? null : value.toEntry(clock)));
+    callback.onValue(CacheLookup.of(value == null ? null : value.toEntry(clock)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.marisol.services.availability;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.cache.CacheCallback;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.StaleValueException;
@@ -11,7 +12,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
 public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop) {
@@ -23,42 +24,54 @@ public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoo
 
   /** Answers a read of {@code key}, whose load is ranked by {@code readCount}. */
   public void readValue(int key, int readCount, RequestContext context, Responder responder) {
-    readValue(key, readCount, context, responder, (refusal, wasSent) -> responder.reply(refusal));
+    cache.readEntry(key, context, readCount, new PendingRead(loop, responder, null));
   }
 
   /** Passes a refusal to {@code listener} instead of {@code responder}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void readValue(
       int key,
       int readCount,
       RequestContext context,
       Responder responder,
       RefusalListener listener) {
-    CompletableFuture<CacheEntry<SeatSnapshot>> read = cache.getAsync(key, context, readCount);
-    if (read.isDone() && !read.isCompletedExceptionally()) {
-      responder.reply(SeatSnapshot.of(read.join()));
-      return;
+    cache.readEntry(key, context, readCount, new PendingRead(loop, responder, listener));
+  }
+
+  private record PendingRead(
+      EventLoop loop, Responder responder, @Nullable RefusalListener listener)
+      implements CacheCallback<CacheEntry<SeatSnapshot>> {
+    @Override
+    public void onValue(CacheEntry<SeatSnapshot> entry) {
+      try {
+        responder.reply(SeatSnapshot.of(entry));
+      } catch (RuntimeException | Error bug) {
+        rethrowOnLoop(bug);
+      }
     }
-    read.handle(
-        (entry, failure) -> {
-          try {
-            if (failure == null) {
-              responder.reply(SeatSnapshot.of(entry));
-            } else {
-              Refusal refusal = toRefusal(failure);
-              listener.onRefused(
-                  refusal,
-                  refusal != Refusal.NOT_FORWARDED && !(failure instanceof UnsentLoadException));
-            }
-          } catch (RuntimeException | Error bug) {
-            // A future would swallow it, and it must end the process as it does elsewhere.
-            loop.execute(
-                () -> {
-                  throw bug;
-                });
-          }
-          return null;
-        });
+
+    @Override
+    public void onFailure(Throwable failure) {
+      try {
+        Refusal refusal = toRefusal(failure);
+        if (listener == null) {
+          responder.reply(refusal);
+        } else {
+          listener.onRefused(
+              refusal,
+              refusal != Refusal.NOT_FORWARDED && !(failure instanceof UnsentLoadException));
+        }
+      } catch (RuntimeException | Error bug) {
+        rethrowOnLoop(bug);
+      }
+    }
+
+    /** The cache would swallow {@code bug}, which must end the process as it does elsewhere. */
+    private void rethrowOnLoop(Throwable bug) {
+      loop.execute(
+          () -> {
+            throw new IllegalStateException("the reply to an availability read failed", bug);
+          });
+    }
   }
 
   private static Refusal toRefusal(Throwable failure) {

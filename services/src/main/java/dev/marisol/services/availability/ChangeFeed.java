@@ -4,9 +4,12 @@ import dev.marisol.controls.NanoClock;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +21,8 @@ final class ChangeFeed {
   /** Bounds the scan that brings one entry up to date. */
   static final int MAX_REPLAYED_SALES = 4096;
 
+  private static final int BUCKET_COUNT = 256;
+
   private final int retainedSaleCount;
   private final NanoClock clock;
   private final Consumer<Sale> onSale;
@@ -25,6 +30,18 @@ final class ChangeFeed {
   // Rings that grow to retainedSaleCount, indexed by the version less epochVersion.
   private final IntArrayList recentKeys = new IntArrayList();
   private final IntArrayList recentSeats = new IntArrayList();
+
+  /** The sales hash before each sale, so that verifying a row needs no scan. */
+  private final LongArrayList precedingHashes = new LongArrayList();
+
+  /**
+   * The sales whose keys share a bucket are linked, so that a replay visits only those. This is how
+   * many versions before each sale its predecessor is, capped at {@link #MAX_REPLAYED_SALES}.
+   */
+  private final IntArrayList linkDistances = new IntArrayList();
+
+  /** By bucket of keys, the version after its latest sale of this epoch, or 0. */
+  private final long[] bucketVersions = new long[BUCKET_COUNT];
 
   /** Rows of a later version, which are verified before the sales since then are too many. */
   private final Set<CacheRow> pendingRows = new ObjectLinkedOpenHashSet<>();
@@ -80,19 +97,12 @@ final class ChangeFeed {
       version = changes.fromVersion();
       salesHash = changes.computeHash(version);
       epochVersion = version;
+      Arrays.fill(bucketVersions, 0);
     }
     List<Sale> sales = changes.sales();
     for (long index = version - changes.fromVersion(); index < sales.size(); index++) {
       Sale sale = sales.get((int) index);
-      int slot = getSlot(version++);
-      salesHash += sale.getHash();
-      if (slot == recentKeys.size()) {
-        recentKeys.add(sale.key());
-        recentSeats.add(sale.seat());
-      } else {
-        recentKeys.set(slot, sale.key());
-        recentSeats.set(slot, sale.seat());
-      }
+      appendSale(sale);
       onSale.accept(sale);
       if (version % MAX_REPLAYED_SALES == 0) {
         trackPendingRows();
@@ -132,13 +142,16 @@ final class ChangeFeed {
       return false;
     }
     if (!hasSalesSince(row.version, MAX_REPLAYED_SALES)
-        || computeHash(row.version) != row.salesHash) {
+        || getPastHash(row.version) != row.salesHash) {
       return false;
     }
-    for (long next = row.version; next < version; next++) {
-      if (recentKeys.getInt(getSlot(next)) == row.key) {
-        row.markSold(recentSeats.getInt(getSlot(next)));
+    long startVersion = row.version;
+    for (long end = bucketVersions[getBucket(row.key)]; end > startVersion; ) {
+      int slot = getSlot(end - 1);
+      if (recentKeys.getInt(slot) == row.key) {
+        row.markSold(recentSeats.getInt(slot));
       }
+      end -= linkDistances.getInt(slot);
     }
     row.feedEpoch = epoch;
     return true;
@@ -171,12 +184,29 @@ final class ChangeFeed {
     }
   }
 
-  private long computeHash(long pastVersion) {
-    long hash = salesHash;
-    for (long next = pastVersion; next < version; next++) {
-      hash -= getSale(next).getHash();
+  private void appendSale(Sale sale) {
+    int slot = getSlot(version++);
+    if (slot == recentKeys.size()) {
+      recentKeys.add(0);
+      recentSeats.add(0);
+      precedingHashes.add(0);
+      linkDistances.add(0);
     }
-    return hash;
+    int bucket = getBucket(sale.key());
+    recentKeys.set(slot, sale.key());
+    recentSeats.set(slot, sale.seat());
+    precedingHashes.set(slot, salesHash);
+    linkDistances.set(slot, (int) Math.min(MAX_REPLAYED_SALES, version - bucketVersions[bucket]));
+    bucketVersions[bucket] = version;
+    salesHash += sale.getHash();
+  }
+
+  private static int getBucket(int key) {
+    return HashCommon.mix(key) & (BUCKET_COUNT - 1);
+  }
+
+  private long getPastHash(long pastVersion) {
+    return pastVersion == version ? salesHash : precedingHashes.getLong(getSlot(pastVersion));
   }
 
   private Sale getSale(long saleVersion) {

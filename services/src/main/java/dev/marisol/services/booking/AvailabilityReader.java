@@ -58,7 +58,7 @@ final class AvailabilityReader implements RequestHandler {
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
         local
-            .createBuilder(new ShardLoader(topology, downstream))
+            .createBuilder(new ShardLoader(downstream))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> countEvent(event, metrics))

@@ -3,9 +3,10 @@ package dev.marisol.services.booking;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheCallback;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
-import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.controls.cache.CallbackCacheStore;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.protocol.SeatSnapshot;
@@ -15,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * sent the entries that it missed and, if it was emptied, every entry of its keys that this node
  * holds. So the next fault finds two copies again. See journal/cache-handoff.md.
  */
-final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
+final class CacheHandoff implements CallbackCacheStore<Integer, SeatSnapshot> {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final int BATCH_SIZE = 256;
 
@@ -63,8 +63,9 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
   }
 
   @Override
-  public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
-    return fallback.get(key, context);
+  public void lookUp(
+      Integer key, RequestContext context, CacheCallback<CacheLookup<SeatSnapshot>> callback) {
+    fallback.lookUp(key, context, callback);
   }
 
   @Override

@@ -108,7 +108,8 @@ final class Downstream {
     return connectCache(getCacheIndex(key));
   }
 
-  private CacheClient connectCache(int index) {
+  /** Returns the client of the node at {@code index} within the cache tier. */
+  CacheClient connectCache(int index) {
     CacheClient cache = caches[index];
     if (cache == null) {
       cache = new CacheClient(topology.getNodeIndex(Tier.CACHE, index), calls);

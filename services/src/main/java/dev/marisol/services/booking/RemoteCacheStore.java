@@ -1,17 +1,15 @@
 package dev.marisol.services.booking;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheCallback;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
-import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.controls.cache.CallbackCacheStore;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
-import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.availability.ClockReading;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
@@ -28,7 +26,9 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cache tier, as a booking node's {@link CacheStore}. */
-final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
+final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot> {
+
+  private static final CacheLookup<SeatSnapshot> UNAVAILABLE = new CacheLookup.Unavailable<>();
 
   private final Topology topology;
   private final Downstream downstream;
@@ -60,27 +60,30 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   }
 
   @Override
-  public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
-    if (isBypassed || !mayConnect.test(downstream.getCacheIndex(key))) {
-      return completedFuture(new CacheLookup.Unavailable<>());
+  public void lookUp(
+      Integer key, RequestContext context, CacheCallback<CacheLookup<SeatSnapshot>> callback) {
+    int cacheIndex = downstream.getCacheIndex(key);
+    if (isBypassed || !mayConnect.test(cacheIndex)) {
+      callback.onValue(UNAVAILABLE);
+      return;
     }
-    CacheClient cache = downstream.getCache(key);
+    CacheClient cache = downstream.connectCache(cacheIndex);
     Health health = cache.getHealth();
-    if (health == Health.DOWN || isFutileWait(key)) {
-      return completedFuture(new CacheLookup.Unavailable<>());
+    if (health == Health.DOWN || isFutileWait(key, cacheIndex)) {
+      callback.onValue(UNAVAILABLE);
+    } else if (cache.isSlow() || health != Health.HEALTHY) {
+      new PendingGet(key, context, callback).onSilence();
+    } else {
+      new PendingGet(key, context, callback).send(cacheIndex);
     }
-    PendingGet lookup = new PendingGet(key, context);
-    return cache.isSlow() || health != Health.HEALTHY
-        ? completedFuture(lookup.describeSilence())
-        : lookup.send().promptResult;
   }
 
   /**
    * Returns whether a lookup would queue at a node that lacks the feed of the key's shard, and so
    * misses, while that shard is down. The read would then be refused late.
    */
-  private boolean isFutileWait(int key) {
-    return staleFeeds.get(getFeedIndex(key))
+  private boolean isFutileWait(int key, int cacheIndex) {
+    return staleFeeds.get(getFeedIndex(key, cacheIndex))
         && downstream.getCache(key).getEndpoint().getBacklogNanos() > 0
         && downstream.getShardClient(key).getHealth() == Health.DOWN;
   }
@@ -145,7 +148,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
             && mayConnect.test(cacheIndex)
             && downstream.getCache(key).getHealth() == Health.HEALTHY;
     if (isNeeded) {
-      new PendingGet(key, RequestContext.DEFAULT).send();
+      new PendingGet(key, RequestContext.DEFAULT, null).send(cacheIndex);
     }
     return isNeeded;
   }
@@ -165,13 +168,12 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(clock));
   }
 
-  private final class PendingGet implements ReplyHandler {
+  private final class PendingGet implements ReplyListener<Message> {
     private final int key;
     private final RequestContext context;
 
-    /** Completes with the reply, or as soon as the node goes silent. */
-    private final CompletableFuture<CacheLookup<SeatSnapshot>> promptResult =
-        new CompletableFuture<>();
+    /** Gets the reply, or a report as soon as the node goes silent. Null afterwards. */
+    private @Nullable CacheCallback<CacheLookup<SeatSnapshot>> callback;
 
     /** After a silence, completes with the first reply to the original or the repeated call. */
     private @Nullable CompletableFuture<CacheLookup<SeatSnapshot>> lateResult;
@@ -179,53 +181,54 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     /** The node that was last asked. The key may have moved by the time of its reply. */
     private int cacheIndex;
 
-    PendingGet(int key, RequestContext context) {
+    PendingGet(
+        int key,
+        RequestContext context,
+        @Nullable CacheCallback<CacheLookup<SeatSnapshot>> callback) {
       this.key = key;
       this.context = context;
+      this.callback = callback;
     }
 
-    PendingGet send() {
-      cacheIndex = downstream.getCacheIndex(key);
-      downstream.getCache(key).call(new Get(key), context, Deadline.NEVER, this);
-      return this;
-    }
-
-    CacheLookup<SeatSnapshot> describeSilence() {
-      return new CacheLookup.Unavailable<>(this::retry);
+    void send(int newCacheIndex) {
+      cacheIndex = newCacheIndex;
+      downstream.connectCache(cacheIndex).sendCall(new Call<>(new Get(key), context), this);
     }
 
     @Override
     public void onReply(Message reply) {
+      CacheLookup<SeatSnapshot> lookup;
       if (reply instanceof SeatSnapshot hit) {
         hitListener.accept(key);
-        complete(new CacheLookup.Hit<>(hit.toEntry(clock)));
+        lookup = new CacheLookup.Hit<>(hit.toEntry(clock));
       } else {
-        complete(
-            reply instanceof Miss miss
-                ? recordMiss(key, cacheIndex, miss)
-                : new CacheLookup.Unavailable<>());
+        lookup = reply instanceof Miss miss ? recordMiss(key, cacheIndex, miss) : UNAVAILABLE;
+      }
+      if (lateResult == null) {
+        completeOnce(lookup);
+      } else {
+        lateResult.complete(lookup);
       }
     }
 
     @Override
-    public void onFailure(CallFailure failure) {
-      complete(new CacheLookup.Unavailable<>());
-    }
-
-    @Override
-    public void onEndpointSilent() {
-      promptResult.complete(describeSilence());
+    public void onSilence() {
+      completeOnce(new CacheLookup.Unavailable<>(this::retry));
     }
 
     private CompletionStage<CacheLookup<SeatSnapshot>> retry() {
       CompletableFuture<CacheLookup<SeatSnapshot>> result = new CompletableFuture<>();
       lateResult = result;
-      send();
+      send(downstream.getCacheIndex(key));
       return result;
     }
 
-    private void complete(CacheLookup<SeatSnapshot> lookup) {
-      (lateResult == null ? promptResult : lateResult).complete(lookup);
+    private void completeOnce(CacheLookup<SeatSnapshot> lookup) {
+      CacheCallback<CacheLookup<SeatSnapshot>> waiting = callback;
+      callback = null;
+      if (waiting != null) {
+        waiting.onValue(lookup);
+      }
     }
   }
 }
