@@ -59,7 +59,7 @@ final class SearchCommand implements Callable<Integer> {
       split = ",",
       hideParamSyntax = true,
       description =
-          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, store-costs, capacities, bottleneck, riders, cpu, or all.")
+          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, store-costs, capacities, bottleneck, riders, cpu, scaling, or all.")
   private List<String> variationNames = List.of();
 
   @Option(

@@ -87,6 +87,8 @@ final class ChainGenerator {
             case BOTTLENECK -> this::varyBottleneck;
             case RIDERS -> this::varyRiders;
             case CPU -> this::varyCpuLimits;
+            // Its changes are among the incident's faults.
+            case SCALING -> random -> {};
           };
       step.accept(new RandomStream(seed, variation.getName()));
     }

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.search;
 
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,13 +12,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * One entry of an incident's {@code faults}.
+ * One entry of an incident's {@code faults}, or a resize in its {@code actions}.
  *
  * @param values the entry's keys, with values that {@link YamlValues} formats
  */
 record FaultEntry(Map<String, Object> values) {
   private static final Duration MIN_HALVED_DURATION = Duration.ofMillis(100);
   private static final double MIN_HALVED_FACTOR = 1.4;
+  private static final String RESIZE_TYPE = "scale";
 
   FaultEntry {
     values = Collections.unmodifiableMap(new LinkedHashMap<>(values));
@@ -25,6 +27,17 @@ record FaultEntry(Map<String, Object> values) {
 
   static FaultEntry of(FaultType type, Duration at) {
     return new FaultEntry(Map.of("at", at)).withValue("type", Fault.formatType(type));
+  }
+
+  static FaultEntry createResize(Duration at, Tier tier, int nodeCount) {
+    return new FaultEntry(Map.of("at", at))
+        .withValue("type", RESIZE_TYPE)
+        .withValue("target", tier.getName())
+        .withValue("count", nodeCount);
+  }
+
+  boolean isAction() {
+    return RESIZE_TYPE.equals(values.get("type"));
   }
 
   /** Sets {@code duration}, unless the fault is instantaneous. */

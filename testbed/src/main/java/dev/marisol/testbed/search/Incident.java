@@ -10,8 +10,11 @@ record Incident(long seed, Set<Variation> variations, List<FaultEntry> faults) {
   /** Returns the incidents that are one step simpler, the largest steps first. */
   List<Incident> listReductions() {
     List<Incident> reductions = new ArrayList<>();
-    for (int index = 0; index < faults.size() && faults.size() > 1; index++) {
-      reductions.add(replaceFault(index, List.of()));
+    for (int index = 0; index < faults.size(); index++) {
+      Incident reduction = replaceFault(index, List.of());
+      if (!reduction.faults.stream().allMatch(FaultEntry::isAction)) {
+        reductions.add(reduction);
+      }
     }
     for (Variation variation : Variation.values()) {
       Set<Variation> remaining = new HashSet<>(variations);

@@ -5,6 +5,7 @@ import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,8 +52,13 @@ public final class IncidentGenerator {
 
   Incident drawIncident(long seed) {
     Scenario chain = ChainGenerator.drawChain(base, seed, variations).resolve();
-    return new Incident(
-        seed, variations, new ScheduleGenerator(chain, seed, faultTypes).drawSchedule(patterns));
+    List<FaultEntry> faults =
+        new ArrayList<>(new ScheduleGenerator(chain, seed, faultTypes).drawSchedule(patterns));
+    if (variations.contains(Variation.SCALING)) {
+      RandomStream random = new RandomStream(seed, Variation.SCALING.getName());
+      faults.addAll(new ScalingGenerator(chain, random).drawChanges());
+    }
+    return new Incident(seed, variations, List.copyOf(faults));
   }
 
   ScenarioDocument createDocument(Incident incident) {
@@ -60,7 +66,14 @@ public final class IncidentGenerator {
         ChainGenerator.drawChain(base, incident.seed(), incident.variations());
     document = YamlValues.setValue(document, "name", "incident-" + incident.seed());
     document = YamlValues.setValue(document, "seed", incident.seed());
-    document = YamlValues.setValue(document, "faults", incident.formatFaults());
+    for (boolean isAction : new boolean[] {false, true}) {
+      List<String> entries =
+          incident.faults().stream()
+              .filter(entry -> entry.isAction() == isAction)
+              .map(FaultEntry::formatYaml)
+              .toList();
+      document = YamlValues.setValue(document, isAction ? "actions" : "faults", entries);
+    }
     return ChainGenerator.relieveCpu(document, incident.variations());
   }
 }

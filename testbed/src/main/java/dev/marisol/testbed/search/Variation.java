@@ -13,7 +13,9 @@ public enum Variation {
   CAPACITIES,
   BOTTLENECK,
   RIDERS,
-  CPU;
+  CPU,
+  /** A drain or a resize during the faults. */
+  SCALING;
 
   /** Returns the name on the command line, such as {@code service-times}. */
   public String getName() {

@@ -9,6 +9,7 @@ import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +26,8 @@ class IncidentGeneratorTest {
 
   @Property(seed = "1", tries = 60)
   void drawsAValidHealthyChainThatItsFileReproduces(@ForAll long seed) {
-    IncidentGenerator generator = createGenerator("scale: 0.05", EnumSet.allOf(Variation.class));
+    IncidentGenerator generator =
+        createGenerator("scale: 0.05", EnumSet.complementOf(EnumSet.of(Variation.SCALING)));
 
     Scenario scenario = generator.createDocument(generator.drawIncident(seed)).resolve();
 
@@ -105,6 +107,28 @@ class IncidentGeneratorTest {
 
     assertThat(scenarios.stream().map(Scenario::rider).distinct()).hasSize(4);
     assertThat(scenarios).anyMatch(scenario -> scenario.gateway().capacity() > 0);
+  }
+
+  @Test
+  void scalingAddsDrainsAndResizesToTheSameFaults() {
+    IncidentGenerator plain = createGenerator("scale: 0.01", Set.of(Variation.CAPACITIES));
+    IncidentGenerator scaling =
+        createGenerator("scale: 0.01", Set.of(Variation.CAPACITIES, Variation.SCALING));
+
+    List<Scenario> scenarios = new ArrayList<>();
+    for (long seed = 0; seed < 40; seed++) {
+      Incident incident = scaling.drawIncident(seed);
+      assertThat(incident.faults())
+          .startsWith(plain.drawIncident(seed).faults().toArray(FaultEntry[]::new));
+      scenarios.add(scaling.createDocument(incident).resolve());
+    }
+
+    assertThat(scenarios.stream().flatMap(scenario -> scenario.faults().stream()).map(Fault::type))
+        .contains(FaultType.DRAIN);
+    assertThat(scenarios)
+        .filteredOn(scenario -> !scenario.actions().isEmpty())
+        .isNotEmpty()
+        .allMatch(scenario -> scenario.getRelapseDelay().toMinutes() <= 5);
   }
 
   private static IncidentGenerator createGenerator(String yaml, Set<Variation> variations) {

@@ -71,7 +71,7 @@ class LeastLossTest {
     IncidentGenerator generator =
         new IncidentGenerator(
             ScenarioDocument.parse("{scale: 0.03, recovery_window: 1s}", "chain").resolve(),
-            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(Variation.SCALING)),
             IncidentGenerator.FAULT_TYPES,
             EnumSet.allOf(FaultPattern.class));
     Incident incident = generator.drawIncident(seed);

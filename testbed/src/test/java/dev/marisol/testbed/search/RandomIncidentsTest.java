@@ -26,7 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The first incidents of a search, with controls on. */
 @SlowSimulation
 class RandomIncidentsTest {
-  /** Drawn with every variation, fault type and pattern. */
+  /** Drawn with every variation of the chain, and every fault type and pattern. */
   private static List<IncidentResult> results = List.of();
 
   @BeforeAll
@@ -34,7 +34,7 @@ class RandomIncidentsTest {
     results =
         runSearch(
             40,
-            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(Variation.SCALING)),
             IncidentGenerator.FAULT_TYPES,
             EnumSet.allOf(FaultPattern.class),
             directory);
@@ -81,7 +81,7 @@ class RandomIncidentsTest {
     IncidentGenerator generator =
         new IncidentGenerator(
             ScenarioDocument.parse("scale: 1", "chain").resolve(),
-            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(Variation.SCALING)),
             EnumSet.of(FaultType.FLUSH),
             EnumSet.of(FaultPattern.INDEPENDENT));
 
