@@ -56,6 +56,12 @@ class StoreRandomFaultsTest {
     FaultSchedule.REPLACEMENT.runSeed(400_476, 3);
   }
 
+  /** The leader tells the first of two learners that it is overtaken, and then loses its disk. */
+  @Test
+  void overtakenLearnerJoinsShardThatForgotItsSuccessor() {
+    FaultSchedule.REPLACEMENT.runSeed(49_002_048, 3);
+  }
+
   @Test
   void replaysSeedExactly() {
     long eventCount = FaultSchedule.MIXED.runSeed(7, 5);

@@ -14,7 +14,9 @@ import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +43,12 @@ final class Learner {
   private final Consumer<IOException> onWriteFailure;
   private final List<Member> sources;
   private final CatchUpWindow window = new CatchUpWindow();
+
+  /**
+   * The sources that have reported a later generation of this member. A minority of them could lose
+   * their disks, and the shard may then know only of this generation, and need it to start.
+   */
+  private final Set<Member> overtakenSources = new HashSet<>();
 
   private Member source;
   private boolean hasAvoidedLeader;
@@ -97,10 +105,14 @@ final class Learner {
     CopyBatch batch = reply.batch();
     try {
       // A reply without a batch may come from a foreign directory, which must retire no machine.
+      boolean isOvertaken = committedGeneration > membership.getOwnGeneration() && batch != null;
+      if (isOvertaken) {
+        overtakenSources.add(source);
+      }
       if (committedGeneration == membership.getOwnGeneration()
-          || (committedGeneration > membership.getOwnGeneration() && batch != null)) {
+          || (isOvertaken && overtakenSources.size() >= context.identity().getMajority())) {
         finishCopy(reply);
-      } else if (batch == null || !isUsable(batch)) {
+      } else if (isOvertaken || batch == null || !isUsable(batch)) {
         retryWithNextSource();
       } else {
         saveBatch(batch);
