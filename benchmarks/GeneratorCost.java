@@ -21,6 +21,7 @@ import dev.marisol.testbed.load.GeneratorMain;
 import dev.marisol.testbed.load.GeneratorProtocol;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -91,7 +92,7 @@ public final class GeneratorCost {
     confirmations.acquire();
     ThreadMXBean threads = connectToThreads(process);
     for (double rateFactor : List.of(0.1, 0.5, 1.0)) {
-      runCommand(input, new GeneratorCommand.WarmUp(rateFactor, 2 * SECOND));
+      runCommand(input, new GeneratorCommand.WarmUp(new WarmUpLoad(rateFactor, 2 * SECOND)));
     }
     isSilent = arguments[1].equals("silent");
     long originNanos = System.nanoTime();

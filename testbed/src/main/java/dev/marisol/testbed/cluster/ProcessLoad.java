@@ -13,6 +13,7 @@ import dev.marisol.testbed.load.GeneratorMain;
 import dev.marisol.testbed.load.GeneratorProtocol;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.Scenario;
@@ -39,6 +40,7 @@ final class ProcessLoad implements LoadControl {
   private final ClusterLayout layout;
   private final List<ChildProcess> generators = new ArrayList<>();
   private final Map<Integer, GeneratorEvent.Progress> progressByGenerator = new HashMap<>();
+  private final Map<Integer, Long> skippedCountsByGenerator = new HashMap<>();
 
   ProcessLoad(ProcessGroup group, Scenario scenario, ClusterLayout layout) {
     this.group = group;
@@ -88,8 +90,13 @@ final class ProcessLoad implements LoadControl {
   }
 
   @Override
-  public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {
-    sendCommand(new GeneratorCommand.WarmUp(rateFactor, durationNanos), onFinished);
+  public void warmUp(WarmUpLoad load, Runnable onFinished) {
+    sendCommand(new GeneratorCommand.WarmUp(load), onFinished);
+  }
+
+  /** Returns the arrivals that the finished warm-ups of this host have skipped. */
+  long sumSkippedCounts() {
+    return skippedCountsByGenerator.values().stream().mapToLong(Long::longValue).sum();
   }
 
   @Override
@@ -147,6 +154,9 @@ final class ProcessLoad implements LoadControl {
           if (event instanceof GeneratorEvent.Progress progress) {
             progressByGenerator.put(index, progress);
           } else {
+            if (event instanceof GeneratorEvent.Confirmed confirmed) {
+              skippedCountsByGenerator.put(index, confirmed.skippedCount());
+            }
             generator.confirmLine();
           }
         },

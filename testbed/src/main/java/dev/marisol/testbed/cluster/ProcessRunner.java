@@ -182,8 +182,11 @@ public final class ProcessRunner implements ChainRunner {
           .runAtStart(
               () -> context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
       List<WarmUpStep> warmUpSteps =
-          new WarmUpPlan(group::sumCpuNanos)
-              .listSteps(scenario.workload().rateProfile().getMaxRate());
+          new WarmUpPlan(
+                  scenario.workload().rateProfile().getMaxRate(),
+                  group::sumCpuNanos,
+                  load::sumSkippedCounts)
+              .listSteps();
       runSequence(
           context,
           new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),

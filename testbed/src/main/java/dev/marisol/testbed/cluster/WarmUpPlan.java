@@ -1,79 +1,110 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.testbed.load.WarmUpLoad;
+import dev.marisol.testbed.load.WarmUpLoad.Riders;
 import dev.marisol.testbed.phase.WarmUpStep;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
  * The traffic that makes the JVMs compile their request paths. The rate rises in steps, and stays
- * at a step while compiling keeps the cores full. See journal/jvm-options.md.
+ * at a step while the chain cannot carry it or compiling keeps the cores full. See
+ * journal/warm-up.md.
  */
 final class WarmUpPlan {
   /** Makes the store fast enough for an empty cache. */
   private static final double FAST = 0.02;
 
-  private static final Duration STEP_DURATION = Duration.ofMillis(500);
+  /** From this many requests/s on, a process cannot keep its rate without optimized code. */
+  private static final double MIN_HIGH_RATE = 100_000;
+
+  private static final Duration SHORT_PASS = Duration.ofMillis(500);
+  private static final Duration MEDIUM_PASS = Duration.ofSeconds(1);
+  private static final Duration LONG_PASS = Duration.ofSeconds(3);
   private static final Duration OVERLOAD_DURATION = Duration.ofMillis(300);
-  private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(1);
   private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
+  private static final double MAX_SKIPPED_SHARE = 0.05;
 
-  // Only a chain that needs optimized code to keep its rate waits several seconds for that code.
-  private static final double RATE_PER_FULL_RATE_SECOND = 40_000;
-  private static final double MIN_FULL_RATE_SECONDS = 1;
-  private static final double MAX_FULL_RATE_SECONDS = 4;
-
-  /** A step that takes less than this share of the previous step's CPU was still compiling. */
+  /** A pass that takes less than this share of the previous one's CPU was still compiling. */
   private static final double MIN_SETTLED_RATIO = 0.93;
 
+  private final double requestRate;
   private final LongSupplier cpuNanos;
+  private final LongSupplier skippedCount;
   private final long startNanos = System.nanoTime();
   private final int coreCount = CoreSet.countUsableCores();
   private long previousNanos = startNanos;
   private long previousCpuNanos;
+  private long previousSkippedCount;
   private double utilization;
 
-  /** Creates a plan that starts now, for nodes whose total CPU time is {@code cpuNanos}. */
-  WarmUpPlan(LongSupplier cpuNanos) {
+  /**
+   * Creates a plan that starts now.
+   *
+   * @param requestRate the highest rate of the scenario's profile
+   * @param cpuNanos the total CPU time of this host's processes
+   * @param skippedCount the arrivals that this host's generators have skipped so far
+   */
+  WarmUpPlan(double requestRate, LongSupplier cpuNanos, LongSupplier skippedCount) {
+    this.requestRate = requestRate;
     this.cpuNanos = cpuNanos;
+    this.skippedCount = skippedCount;
     previousCpuNanos = cpuNanos.getAsLong();
   }
 
-  /** Returns the steps for a chain whose highest rate is {@code requestRate} requests/s. */
-  List<WarmUpStep> listSteps(double requestRate) {
-    double fullRateSeconds =
-        Math.max(
-            MIN_FULL_RATE_SECONDS,
-            Math.min(requestRate / RATE_PER_FULL_RATE_SECOND, MAX_FULL_RATE_SECONDS));
-    Duration fullRateDuration = Duration.ofMillis(Math.round(1000 * fullRateSeconds));
-    return List.of(
-        createStep(0.02, FAST, STEP_DURATION),
-        createStep(0.1, FAST, STEP_DURATION),
-        createStep(0.3, FAST, STEP_DURATION),
-        // Compiles the shed and timeout paths.
-        createStep(0.5, 2, OVERLOAD_DURATION),
-        createStep(0.6, FAST, STEP_DURATION),
-        createStep(1, FAST, STEP_DURATION),
-        new WarmUpStep(1, FAST, fullRateDuration, this::isCpuFullOrFalling),
-        // Leaves the controls with a measurement of the true service time.
-        new WarmUpStep(0.1, 1, MEASUREMENT_DURATION, this::isCpuFull));
+  List<WarmUpStep> listSteps() {
+    boolean isHighRate = requestRate >= MIN_HIGH_RATE;
+    List<WarmUpStep> steps = new ArrayList<>();
+    steps.add(createRisingStep(0.02));
+    steps.add(createRisingStep(0.1));
+    steps.add(createRisingStep(0.3));
+    // Compiles the paths of a full store.
+    steps.add(createSingleStep(createLoad(0.5, OVERLOAD_DURATION, Riders.BOUNDED), 2));
+    if (isHighRate) {
+      steps.add(createSingleStep(createLoad(0.05, LONG_PASS, Riders.TIMING_OUT), FAST));
+    }
+    steps.add(createRisingStep(0.6));
+    WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
+    steps.add(createRisingStep(1));
+    steps.add(new WarmUpStep(fullLoad, FAST, () -> isUnsettled(fullLoad)));
+    // Leaves the controls with a measurement of the true service time.
+    steps.add(createSingleStep(createLoad(0.1, MEDIUM_PASS, Riders.UNCHANGED), 1));
+    return steps;
   }
 
-  private WarmUpStep createStep(double rateFactor, double slowdownFactor, Duration duration) {
-    return new WarmUpStep(rateFactor, slowdownFactor, duration, this::isCpuFull);
+  private static WarmUpLoad createLoad(double rateFactor, Duration duration, Riders riders) {
+    return new WarmUpLoad(rateFactor, duration.toNanos(), riders);
   }
 
-  private boolean isCpuFull() {
-    measureUtilization();
-    return utilization > MAX_UTILIZATION && hasTimeLeft();
+  private WarmUpStep createRisingStep(double rateFactor) {
+    WarmUpLoad load = createLoad(rateFactor, SHORT_PASS, Riders.BOUNDED);
+    return new WarmUpStep(load, FAST, () -> isOverloaded(load));
+  }
+
+  private WarmUpStep createSingleStep(WarmUpLoad load, double slowdownFactor) {
+    return new WarmUpStep(
+        load,
+        slowdownFactor,
+        () -> {
+          finishPass();
+          return false;
+        });
+  }
+
+  private boolean isOverloaded(WarmUpLoad load) {
+    double arrivalCount = requestRate * load.rateFactor() * (double) load.durationNanos() / 1e9;
+    boolean hasSkipped = (double) finishPass() > MAX_SKIPPED_SHARE * arrivalCount;
+    return (hasSkipped || utilization > MAX_UTILIZATION) && hasTimeLeft();
   }
 
   /** On a busy host, compiling must not continue into the measured period. */
-  private boolean isCpuFullOrFalling() {
+  private boolean isUnsettled(WarmUpLoad load) {
     double previousUtilization = utilization;
-    return isCpuFull()
+    return isOverloaded(load)
         || (utilization > BUSY_UTILIZATION
             && utilization < MIN_SETTLED_RATIO * previousUtilization
             && hasTimeLeft());
@@ -83,7 +114,8 @@ final class WarmUpPlan {
     return previousNanos - startNanos < REPEAT_TIMEOUT.toNanos();
   }
 
-  private void measureUtilization() {
+  /** Updates {@link #utilization}, and returns the arrivals that the pass skipped. */
+  private long finishPass() {
     long nowNanos = System.nanoTime();
     long totalCpuNanos = cpuNanos.getAsLong();
     double usedCores =
@@ -91,5 +123,8 @@ final class WarmUpPlan {
     previousNanos = nowNanos;
     previousCpuNanos = totalCpuNanos;
     utilization = usedCores / coreCount;
+    long passSkippedCount = skippedCount.getAsLong() - previousSkippedCount;
+    previousSkippedCount += passSkippedCount;
+    return passSkippedCount;
   }
 }

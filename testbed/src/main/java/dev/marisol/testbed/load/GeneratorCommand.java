@@ -9,7 +9,7 @@ import dev.marisol.services.membership.ChainMembership;
  */
 public sealed interface GeneratorCommand {
   /** See {@link LoadGenerator#warmUp}. Confirmed when none of its attempts is open. */
-  record WarmUp(double rateFactor, long durationNanos) implements GeneratorCommand {}
+  record WarmUp(WarmUpLoad load) implements GeneratorCommand {}
 
   /** See {@link LoadGenerator#startMeasuring}. Confirmed at once. */
   record Measure(long originNanos) implements GeneratorCommand {}

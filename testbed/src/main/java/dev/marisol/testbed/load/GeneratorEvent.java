@@ -7,8 +7,12 @@ public sealed interface GeneratorEvent {
   /** The generator takes commands. It is the first event. */
   record Ready() implements GeneratorEvent {}
 
-  /** The oldest unconfirmed {@link GeneratorCommand} is complete. */
-  record Confirmed() implements GeneratorEvent {}
+  /**
+   * The oldest unconfirmed {@link GeneratorCommand} is complete.
+   *
+   * @param skippedCount the arrivals that all warm-ups so far have skipped
+   */
+  record Confirmed(long skippedCount) implements GeneratorEvent {}
 
   /**
    * The generator's totals, sent at a fixed interval.

@@ -54,6 +54,7 @@ public final class GeneratorMain {
     final NettyEventLoop loop;
     final LoadGenerator generator;
     volatile LoadCounts counts = LoadCounts.NONE;
+    volatile long skippedCount;
 
     RiderLoop(NettyEventLoop loop, LoadGenerator generator) {
       this.loop = loop;
@@ -62,6 +63,7 @@ public final class GeneratorMain {
 
     void publishCounts() {
       counts = generator.getCounts();
+      skippedCount = generator.getSkippedCount();
     }
   }
 
@@ -159,7 +161,9 @@ public final class GeneratorMain {
                 if (command instanceof GeneratorCommand.ReadBack) {
                   riders.generator.closeHistory(sumCounts().requestCount());
                 }
-                sendEvent(new GeneratorEvent.Confirmed());
+                sendEvent(
+                    new GeneratorEvent.Confirmed(
+                        loops.stream().mapToLong(each -> each.skippedCount).sum()));
               }
             };
         riders.loop.execute(() -> runCommand(riders, command, confirm));
@@ -170,7 +174,7 @@ public final class GeneratorMain {
   private void runCommand(RiderLoop riders, GeneratorCommand command, Runnable confirm) {
     LoadGenerator generator = riders.generator;
     if (command instanceof GeneratorCommand.WarmUp warmUp) {
-      generator.warmUp(warmUp.rateFactor(), warmUp.durationNanos(), confirm);
+      generator.warmUp(warmUp.load(), confirm);
     } else if (command instanceof GeneratorCommand.Measure measure) {
       Optional.ofNullable(monitor).ifPresent(ServiceMonitor::clearFailureCounts);
       generator.startMeasuring(measure.originNanos());

@@ -42,7 +42,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    * host: on several, the generators do not compete for cores, and must carry the retries of a
    * failed host or shard.
    */
-  private static final double DENSE_RATE_PER_GENERATOR = 125_000;
+  private static final double DENSE_RATE_PER_GENERATOR = 100_000;
 
   /** During a fault each HTTP/1.1 attempt has its own connection, and so a file descriptor. */
   private static final double HTTP1_ATTEMPT_RATE_PER_GENERATOR = 16_000;

@@ -33,12 +33,20 @@ public final class LoadGenerator {
   /** Often enough that the generator and the gateways compile their request paths with it. */
   private static final long WARM_UP_CAPACITY_POLL_NANOS = MILLISECONDS.toNanos(5);
 
+  /** Shorter than the time for which a request waits for the polls of the nodes. */
+  private static final long EXPIRING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
+
+  // A bounded warm-up has this many open requests, plus the arrivals of this time.
+  private static final int MIN_OPEN_REQUEST_LIMIT = 64;
+  private static final double MAX_BACKLOG_SECONDS = 0.1;
+
   private final EventLoop loop;
   private final Scenario scenario;
   private final ArrivalSources sources;
   private final LoadPeriod.Context context;
   private final RiderHistoryWriter history;
   private int warmUpCount;
+  private long skippedCount;
   private @Nullable LoadPeriod measuredPeriod;
 
   /**
@@ -86,25 +94,34 @@ public final class LoadGenerator {
             share);
   }
 
-  /**
-   * Sends unrecorded traffic to the shadow trains, at {@code rateFactor} times the highest rate of
-   * the scenario's profile. {@code onFinished} runs when none of its attempts is open.
-   */
-  public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {
+  /** Sends {@code warmUp}. {@code onFinished} runs when none of its attempts is open. */
+  public void warmUp(WarmUpLoad warmUp, Runnable onFinished) {
     warmUpCount++;
-    OfferedLoad load =
-        OfferedLoad.fromConstantRate(rateFactor * scenario.workload().rateProfile().getMaxRate());
+    double rate = warmUp.rateFactor() * scenario.workload().rateProfile().getMaxRate();
+    OfferedLoad load = OfferedLoad.fromConstantRate(rate);
     ArrivalStream stream =
         new ArrivalStream(sources, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
     RequestFactory requests =
         new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-");
     long originNanos = loop.nanoTime();
     LoadPeriod period =
-        new LoadPeriod(context, stream, selectRequests(requests), openNullHistory(), originNanos);
+        new LoadPeriod(
+            warmUp.riders() == WarmUpLoad.Riders.TIMING_OUT
+                ? context.withTimeout(EXPIRING_TIMEOUT_NANOS)
+                : context,
+            stream,
+            selectRequests(requests),
+            openNullHistory(),
+            originNanos);
+    if (warmUp.riders() == WarmUpLoad.Riders.BOUNDED) {
+      double loopRate = rate / context.partition().generatorCount() / context.share().loopCount();
+      period.limitOpenRequests(MIN_OPEN_REQUEST_LIMIT + Math.round(loopRate * MAX_BACKLOG_SECONDS));
+    }
     period.start(WARM_UP_CAPACITY_POLL_NANOS);
     period.stopAt(
-        originNanos + durationNanos,
+        originNanos + warmUp.durationNanos(),
         () -> {
+          skippedCount += period.getSkippedCount();
           period.getRiders().stopRetrying();
           runWhen(period.getRiders()::isIdle, onFinished);
         });
@@ -146,6 +163,11 @@ public final class LoadGenerator {
   /** Sends later attempts to the gateways of {@code membership}. */
   public void setMembership(ChainMembership membership) {
     context.routes().setMembership(membership);
+  }
+
+  /** Returns the arrivals that all warm-ups so far have skipped. */
+  long getSkippedCount() {
+    return skippedCount;
   }
 
   public LoadCounts getCounts() {

@@ -22,7 +22,19 @@ final class LoadPeriod {
       RiderPolicy policy,
       boolean hasKeyAffinity,
       KeyPartition partition,
-      LoopShare share) {}
+      LoopShare share) {
+    Context withTimeout(long timeoutNanos) {
+      RiderPolicy changed =
+          new RiderPolicy(
+              timeoutNanos,
+              policy.retries(),
+              policy.backoff(),
+              policy.cooperative(),
+              policy.failover());
+      return new Context(
+          loop, gateways, routes, scenario, changed, hasKeyAffinity, partition, share);
+    }
+  }
 
   private final long originNanos;
   private final Function<Arrival, Message> requests;
@@ -32,6 +44,8 @@ final class LoadPeriod {
   private final CapacityPoller poller;
   private final boolean isChain;
   private final boolean pollsCapacity;
+  private long maxOpenRequestCount = Long.MAX_VALUE;
+  private long skippedCount;
 
   LoadPeriod(
       Context context,
@@ -73,6 +87,15 @@ final class LoadPeriod {
         });
   }
 
+  /** Skips each arrival that finds {@code maxCount} requests open. Only for a warm-up. */
+  void limitOpenRequests(long maxCount) {
+    maxOpenRequestCount = maxCount;
+  }
+
+  long getSkippedCount() {
+    return skippedCount;
+  }
+
   RiderClient getRiders() {
     return riders;
   }
@@ -82,6 +105,10 @@ final class LoadPeriod {
   }
 
   private void sendRequest(Arrival arrival) {
+    if (riders.getOpenRequestCount() >= maxOpenRequestCount) {
+      skippedCount++;
+      return;
+    }
     riders.sendRequest(arrival, requests.apply(arrival));
     if (isChain) {
       readBack.onArrival(arrival);

@@ -108,6 +108,10 @@ final class RiderClient {
         requestCount, answeredCount, lostCount, earlyPendingCount, earlyLostCount);
   }
 
+  int getOpenRequestCount() {
+    return openRequestCount;
+  }
+
   boolean isIdle() {
     return (retrying ? openRequestCount : openAttemptCount) == 0;
   }

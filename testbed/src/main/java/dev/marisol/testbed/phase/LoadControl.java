@@ -2,17 +2,15 @@ package dev.marisol.testbed.phase;
 
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.WarmUpLoad;
 
 /**
  * The operations that a runner offers on its load generators. Methods do not block; they are called
  * on the runner's event loop and run their callbacks there. Times are on that loop's clock.
  */
 public interface LoadControl {
-  /**
-   * Sends {@code rateFactor} times the profile's highest rate to the shadow trains for {@code
-   * durationNanos}; {@code onFinished} runs when no attempt is open.
-   */
-  void warmUp(double rateFactor, long durationNanos, Runnable onFinished);
+  /** Sends {@code load}; {@code onFinished} runs when no attempt is open. */
+  void warmUp(WarmUpLoad load, Runnable onFinished);
 
   /** Starts the measured arrivals, with time zero at {@code originNanos}, until {@link #stopAt}. */
   void startMeasuring(long originNanos);

@@ -36,9 +36,9 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
   }
 
   private CompletableFuture<Void> sendLoad(WarmUpStep step) {
-    long durationNanos = step.duration().toNanos();
+    long durationNanos = step.load().durationNanos();
     CompletableFuture<Void> load =
-        Futures.call(onDone -> context.load().warmUp(step.rateFactor(), durationNanos, onDone));
+        Futures.call(onDone -> context.load().warmUp(step.load(), onDone));
     if (step.slowdownFactor() <= 1) {
       return load;
     }

@@ -4,6 +4,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.load.ServiceMonitor;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.SystemUnderTest;
@@ -124,7 +125,10 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
       double rateFactor = share * profile.getRate(0) / profile.getMaxRate();
       ramp =
           ramp.thenCompose(
-              done -> Futures.call(onDone -> context.load().warmUp(rateFactor, stepNanos, onDone)));
+              done ->
+                  Futures.call(
+                      onDone ->
+                          context.load().warmUp(new WarmUpLoad(rateFactor, stepNanos), onDone)));
     }
     return ramp;
   }

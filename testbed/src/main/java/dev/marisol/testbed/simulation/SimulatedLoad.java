@@ -14,6 +14,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.LoadGenerator;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
@@ -53,8 +54,8 @@ final class SimulatedLoad implements LoadControl {
   }
 
   @Override
-  public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {
-    riderLoop.execute(() -> generator.warmUp(rateFactor, durationNanos, bindToRunner(onFinished)));
+  public void warmUp(WarmUpLoad load, Runnable onFinished) {
+    riderLoop.execute(() -> generator.warmUp(load, bindToRunner(onFinished)));
   }
 
   @Override

@@ -322,12 +322,26 @@ class LoadGeneratorTest {
   void warmUpUsesShadowTrainsAndIsNotCounted() throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "off");
     fixture.gateways.script = replyWith(SOLD_OUT);
-    fixture.runStep(onFinished -> fixture.generator.warmUp(2, SECOND, onFinished));
+    fixture.runStep(onFinished -> fixture.generator.warmUp(new WarmUpLoad(2, SECOND), onFinished));
     int keyCount = fixture.scenario.inventory().countKeys();
     assertThat(fixture.gateways.calls)
         .hasSizeBetween(1800, 2200)
         .allMatch(call -> call.request().key() / keyCount == 1);
     assertThat(fixture.generator.getCounts()).isEqualTo(LoadCounts.NONE);
+  }
+
+  @Test
+  void boundedWarmUpSkipsArrivalsWhileManyRequestsAreOpen() throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, "off");
+    fixture.gateways.script =
+        (call, handler) ->
+            fixture.world.getLoop().schedule(SECOND, () -> handler.onReply(SOLD_OUT));
+    WarmUpLoad load = new WarmUpLoad(2, SECOND / 2, WarmUpLoad.Riders.BOUNDED);
+
+    fixture.runStep(onFinished -> fixture.generator.warmUp(load, onFinished));
+
+    assertThat(fixture.gateways.calls).hasSize(64 + 200);
+    assertThat(fixture.generator.getSkippedCount()).isBetween(650L, 850L);
   }
 
   @ParameterizedTest

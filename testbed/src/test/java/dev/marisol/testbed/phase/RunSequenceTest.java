@@ -14,6 +14,7 @@ import dev.marisol.testbed.fault.FakeCluster;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.ReplicaSamples;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.repair.RepairReport;
 import dev.marisol.testbed.repair.RepairSettings;
@@ -156,9 +157,9 @@ class RunSequenceTest {
     public void setMembership(ChainMembership membership) {}
 
     @Override
-    public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {
+    public void warmUp(WarmUpLoad load, Runnable onFinished) {
       cluster.operations.add("send warm-up");
-      loop.schedule(durationNanos, onFinished);
+      loop.schedule(load.durationNanos(), onFinished);
     }
 
     @Override

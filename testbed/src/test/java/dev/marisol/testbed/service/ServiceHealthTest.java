@@ -14,6 +14,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.ServiceReply;
+import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunRecorder;
@@ -227,7 +228,7 @@ class ServiceHealthTest {
           public void setMembership(ChainMembership membership) {}
 
           @Override
-          public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {}
+          public void warmUp(WarmUpLoad load, Runnable onFinished) {}
 
           @Override
           public void startMeasuring(long originNanos) {}
