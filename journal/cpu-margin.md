@@ -72,7 +72,7 @@ Neither side is monotonic: both collapse at 8,500 and recover near 10,000. The l
 **A miss.** A sweep at a tenth of the size gives a safe load of 6,600 requests/s, with one seed and with three. Real processes collapsed at that load, in one run on a very busy host, and recovered at 5,500. So the safe load is up to 20% too high.
 In that collapse the booking nodes used 0.87 cores each, about 19 µs for an attempt, where the costs say 13.2 and the margin 16.5. The calibration's large batches and seed 9300058 below show a gap of the same size.
 With `answer` raised by 5.8 µs, the sweep gives 4,950, and is `marginal` up to about 6,100, which fits both real runs. That is fitted to this one chain, and would have outdated the agreement and the stored results, so it is not shipped.
-The repair is a cost that grows with the backlog, and a calibration workload that saturates a booking node.
+The repair is a [cost that grows with the backlog](backlog-cost.md).
 
 The first sweep found no hidden capacity, even at 39 requests/s. Simulated sockets hold an unbounded backlog, which may be why. Real processes were not run there.
 
