@@ -121,20 +121,20 @@ public record Axis(String key, Unit unit, double min, double max) {
 
   /**
    * Returns the fewest ascending values from {@code low} to {@code high}, with both, that are at
-   * most the resolution apart.
+   * most the resolution or {@code minWidth} apart.
    */
-  List<Double> listSteps(double low, double high) {
+  List<Double> listSteps(double low, double high, double minWidth) {
     Deque<Double> values = new ArrayDeque<>();
-    for (double value = high; value > low; value = findLowerStep(value)) {
+    for (double value = high; value > low; value = findLowerStep(value, minWidth)) {
       values.addFirst(value);
     }
     values.addFirst(low);
     return List.copyOf(values);
   }
 
-  /** Returns the lowest round value within the resolution below {@code value}. */
-  private double findLowerStep(double value) {
-    double step = BigDecimal.valueOf(value - getResolution(value)).round(CEILING).doubleValue();
+  private double findLowerStep(double value, double minWidth) {
+    double width = Math.max(getResolution(value), minWidth);
+    double step = BigDecimal.valueOf(value - width).round(CEILING).doubleValue();
     return unit == Unit.INTEGER ? Math.min(value - 1, Math.ceil(step)) : step;
   }
 

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param statedCriteria the meanings of stable for which the map states a boundary
  * @param verifiedRatio full resolution extends from a boundary to this multiple, or this fraction,
  *     of it
+ * @param minWidth an interval that is no wider gets no further sample, whatever the resolution
  */
 record BoundarySearch(
     Axis axis,
@@ -36,7 +37,8 @@ record BoundarySearch(
     Sampler sampler,
     Function<MapCell, ?> category,
     List<Predicate<MapCell>> statedCriteria,
-    double verifiedRatio) {
+    double verifiedRatio,
+    double minWidth) {
   private static final int COARSE_SAMPLE_COUNT = 5;
   private static final double DEFAULT_VERIFIED_RATIO = 2;
   private static final double ALL_SEEDS_RATIO = 1.15;
@@ -49,14 +51,15 @@ record BoundarySearch(
     CompletableFuture<MapCell> runSample(Sample sample);
   }
 
-  BoundarySearch(Axis axis, List<Long> seeds, Sampler sampler) {
+  BoundarySearch(Axis axis, List<Long> seeds, Sampler sampler, double minWidth) {
     this(
         axis,
         seeds,
         sampler,
         MapCell::findWorstRegion,
         List.of(MapCell::isAlwaysStable),
-        DEFAULT_VERIFIED_RATIO);
+        DEFAULT_VERIFIED_RATIO,
+        minWidth);
   }
 
   /** Completes with the cell of each sampled value, in ascending order of value. */
@@ -91,7 +94,8 @@ record BoundarySearch(
     for (int index = 1; index < cells.size(); index++) {
       MapCell low = cells.get(index - 1);
       MapCell high = cells.get(index);
-      if (!category.apply(low).equals(category.apply(high))) {
+      if (!category.apply(low).equals(category.apply(high))
+          && high.value() - low.value() > minWidth) {
         long seed = (MapCell.ORDER.compare(low, high) > 0 ? low : high).worstSeed();
         axis.findMidpoint(low.value(), high.value())
             .ifPresent(value -> samples.add(new Sample(value, List.of(seed), true)));
@@ -118,7 +122,8 @@ record BoundarySearch(
     List<Boundary> boundaries = findBoundaries(cells);
     List<Double> values = new ArrayList<>();
     for (int index = 1; index < cells.size(); index++) {
-      List<Double> steps = axis.listSteps(cells.get(index - 1).value(), cells.get(index).value());
+      List<Double> steps =
+          axis.listSteps(cells.get(index - 1).value(), cells.get(index).value(), minWidth);
       for (int step = 1; step < steps.size() - 1; step++) {
         double low = steps.get(step - 1);
         double high = steps.get(step + 1);
@@ -144,7 +149,7 @@ record BoundarySearch(
             .distinct());
   }
 
-  /** Without a stable cell, the finding that there is none rests on every cell. */
+  /** Without a stable cell, the finding that there is none rests on the ends of the axis. */
   private List<Sample> completeFailures(List<MapCell> cells) {
     if (statedCriteria.isEmpty()) {
       return List.of();
@@ -153,8 +158,9 @@ record BoundarySearch(
     return IntStream.range(0, cells.size())
         .filter(
             index ->
-                !hasStableCell
-                    || listNeighbors(cells, index).stream().anyMatch(MapCell::isAlwaysStable))
+                hasStableCell
+                    ? listNeighbors(cells, index).stream().anyMatch(MapCell::isAlwaysStable)
+                    : index == 0 || index == cells.size() - 1)
         .mapToObj(cells::get)
         .filter(MapCell::stoppedEarly)
         .map(cell -> new Sample(cell.value(), List.of(cell.worstSeed()), false))

@@ -23,6 +23,9 @@ import java.util.function.LongFunction;
 
 /** Computes a vulnerability map. The result does not depend on the number of threads. */
 public final class Sweep {
+  /** As a share of the scenario's load. Each run of that search contains a whole collapse. */
+  private static final double HIDDEN_CAPACITY_RESOLUTION = 0.001;
+
   private final SweepPlan plan;
   private final PointClassifier classifier;
   private final JobPool jobs;
@@ -84,7 +87,8 @@ public final class Sweep {
         new BoundarySearch(
                 plan.y(),
                 plan.seeds(),
-                new PointSampler(controls, (y, seed) -> plan.createPoint(ownX, y, seed)))
+                new PointSampler(controls, (y, seed) -> plan.createPoint(ownX, y, seed)),
+                /* minWidth= */ 0)
             .searchAxis()
             .thenApply(Boundary::findIn);
     List<Double> rowValues = plan.listRowValues();
@@ -113,7 +117,8 @@ public final class Sweep {
             new PointSampler(controls, (x, seed) -> plan.createPoint(x, y, seed)),
             cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()),
             isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of(),
-            Double.POSITIVE_INFINITY)
+            Double.POSITIVE_INFINITY,
+            /* minWidth= */ 0)
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }
@@ -130,7 +135,8 @@ public final class Sweep {
         new BoundarySearch(
             plan.createHiddenCapacityAxis(),
             plan.seeds(),
-            new PointSampler(controls, plan::createLoadReduction));
+            new PointSampler(controls, plan::createLoadReduction),
+            HIDDEN_CAPACITY_RESOLUTION * ownX);
     return new PointSampler(controls, (x, seed) -> plan.createPoint(x, ownY, seed))
         .runSample(new Sample(ownX, plan.seeds(), true))
         .thenCompose(

@@ -206,7 +206,7 @@ class SweepTest {
   void stepsAreWithinTheResolution(String text, double low, double high, int maxCount) {
     Axis axis = Axis.parse(text);
 
-    List<Double> steps = axis.listSteps(low, high);
+    List<Double> steps = axis.listSteps(low, high, 0);
 
     assertThat(steps).startsWith(low).endsWith(high).isSorted().doesNotHaveDuplicates();
     assertThat(steps).hasSizeLessThanOrEqualTo(maxCount);
