@@ -16,9 +16,13 @@ final class FloorTable<K> {
       long baseNanos, long startNanos, Map<K, Long> floors, Map<K, Long> previousFloors) {}
 
   private final NanoClock clock;
+  private final long initialNanos;
   private final long maxAgeNanos;
   private final int maxGenerationSize;
   private volatile Generation<K> generation;
+
+  /** Stays false in a cache that follows a change feed, whose reads then skip the maps. */
+  private volatile boolean hasFloors;
 
   /** The latest time in any generation, and in any but the current one. */
   private long latestNanos;
@@ -31,6 +35,7 @@ final class FloorTable<K> {
    */
   FloorTable(NanoClock clock, long initialNanos, long maxAgeNanos, int maxKeyCount) {
     this.clock = clock;
+    this.initialNanos = initialNanos;
     this.maxAgeNanos = maxAgeNanos;
     this.maxGenerationSize = maxKeyCount / 2;
     this.generation =
@@ -40,6 +45,9 @@ final class FloorTable<K> {
   }
 
   long getFloorNanos(K key) {
+    if (!hasFloors) {
+      return initialNanos;
+    }
     Generation<K> current = generation;
     Long floorNanos = current.floors().get(key);
     if (floorNanos == null) {
@@ -74,6 +82,7 @@ final class FloorTable<K> {
     }
     latestNanos = chooseLater(latestNanos, floorNanos);
     generation.floors().put(key, floorNanos);
+    hasFloors = true;
   }
 
   static long chooseLater(long firstNanos, long secondNanos) {

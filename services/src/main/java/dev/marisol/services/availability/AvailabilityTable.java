@@ -11,11 +11,14 @@ import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +30,19 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
   /** The rest of the staleness bound is left for the way back to the rider. */
   private static final double SERVABLE_SHARE = 0.95;
 
+  private static final int NO_ROW = -1;
+
   private final ChainSettings settings;
   private final NanoClock clock;
   private final ChangeFeeds feeds;
   private final EvictionPolicy eviction;
   private final long maxAgeNanos;
-  private final Int2ObjectOpenHashMap<CacheRow> rows = new Int2ObjectOpenHashMap<>();
-  private final Deque<CacheRow> freeRows = new ArrayDeque<>();
+  private final SeatMap emptySeats;
+  private final CacheRowPool rows;
+  private final Int2IntOpenHashMap rowIndexes = new Int2IntOpenHashMap();
+
+  /** By shard, the indexes of the rows whose version its feed has not reached. */
+  private final List<IntSet> pendingRows;
 
   public AvailabilityTable(
       ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
@@ -42,7 +51,14 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
     this.feeds = feeds;
     this.eviction = eviction;
     this.maxAgeNanos = (long) (SERVABLE_SHARE * settings.cache().maxStalenessNanos());
-    feeds.addListener(this::applySale);
+    this.emptySeats = SeatMap.createEmpty(settings.inventory().seats());
+    this.rows = new CacheRowPool(emptySeats.getBytes().length);
+    this.pendingRows =
+        Stream.<IntSet>generate(IntLinkedOpenHashSet::new)
+            .limit(settings.topology().storeShards())
+            .toList();
+    rowIndexes.defaultReturnValue(NO_ROW);
+    feeds.addListener(new FeedListener());
   }
 
   /** Returns the value of {@code key}, expired or not, if it is fresh enough to be served. */
@@ -53,46 +69,48 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
 
   /** As {@link #findValue}, but does not count as a read. */
   public @Nullable SeatSnapshot peekValue(int key) {
-    CacheRow row = rows.get(key);
-    if (row == null) {
+    int index = rowIndexes.get(key);
+    if (index == NO_ROW) {
       return null;
     }
-    long currentAtNanos = findCurrentAtNanos(row);
+    CacheRow row = rows.getRow(index);
+    ChangeFeed feed = feeds.getFeed(row.getShard());
+    boolean isTracked = feed.isTracking(row) || tryTrack(index);
+    long currentAtNanos = getCurrentAtNanos(row, isTracked);
     if (!isServable(currentAtNanos)) {
       return null;
     }
-    boolean isTracked = row.feed.isTracking(row);
     return new SeatSnapshot(
-        row.copySeats(),
-        isTracked ? row.feed.getVersion() : row.version,
-        isTracked ? row.feed.getSalesHash() : row.salesHash,
+        row.copySeats(emptySeats),
+        isTracked ? feed.getVersion() : row.getVersion(),
+        isTracked ? feed.getSalesHash() : row.getSalesHash(),
         currentAtNanos,
-        row.expiryNanos);
+        row.getExpiryNanos());
   }
 
   /** Stores {@code value}, unless a more recent one exists. */
   public void putValue(int key, SeatSnapshot value) {
-    CacheRow row =
-        freeRows.isEmpty()
-            ? new CacheRow(key, value, getFeed(key))
-            : freeRows.pop().assignValue(key, value, getFeed(key));
-    CacheRow existing = rows.get(key);
-    if (existing == null) {
-      addRow(key, row);
-    } else if (shouldReplace(existing, row)) {
-      freeRows.push(rows.put(key, row));
-    } else {
-      freeRows.push(row);
+    if (value.sold().getBytes().length != emptySeats.getBytes().length) {
+      throw new IllegalArgumentException(
+          "the seat map of key %d has %d bytes, expected %d"
+              .formatted(key, value.sold().getBytes().length, emptySeats.getBytes().length));
     }
+    int existingIndex = rowIndexes.get(key);
+    if (existingIndex == NO_ROW) {
+      addRow(key, value);
+      return;
+    }
+    int index = createRow(key, value);
+    rows.releaseRow(shouldReplace(existingIndex, index) ? rowIndexes.put(key, index) : index);
   }
 
   /**
    * Moves the expiry of the row of {@code key}, if there is one, to at least {@code expiryNanos}.
    */
   public void postponeExpiry(int key, long expiryNanos) {
-    CacheRow row = rows.get(key);
-    if (row != null && expiryNanos - row.expiryNanos > 0) {
-      row.expiryNanos = expiryNanos;
+    int index = rowIndexes.get(key);
+    if (index != NO_ROW && expiryNanos - rows.getRow(index).getExpiryNanos() > 0) {
+      rows.getRow(index).setExpiryNanos(expiryNanos);
     }
   }
 
@@ -124,11 +142,11 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
 
   /** Replaces all rows by those of {@code state}. The caller must know that no seat is sold. */
   public void reset(WarmState state) {
-    freeRows.addAll(rows.values());
-    rows.clear();
+    rows.releaseAll();
+    rowIndexes.clear();
+    pendingRows.forEach(IntSet::clear);
     eviction.clear();
     long nowNanos = clock.nanoTime();
-    SeatMap empty = SeatMap.createEmpty(settings.inventory().seats());
     long lifetimeNanos =
         Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
     for (int index = 0; index < state.keys().size(); index++) {
@@ -138,7 +156,7 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
       putValue(
           key,
           new SeatSnapshot(
-              empty,
+              emptySeats,
               Math.max(0, getFeed(key).getVersion()),
               getFeed(key).getSalesHash(),
               nowNanos - ageNanos,
@@ -150,39 +168,48 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
   public void removeKeys(IntPredicate isRemoved) {
     eviction.removeKeys(isRemoved);
     for (int key : streamKeys().filter(isRemoved).toArray()) {
-      freeRows.push(rows.remove(key));
+      rows.releaseRow(rowIndexes.remove(key));
     }
   }
 
   /** Returns the number of rows, expired ones included. */
   public int countRows() {
-    return rows.size();
+    return rowIndexes.size();
   }
 
   public IntStream streamKeys() {
-    return rows.keySet().intStream();
+    return rowIndexes.keySet().intStream();
   }
 
-  private void addRow(int key, CacheRow row) {
+  private void addRow(int key, SeatSnapshot value) {
     int evictedKey = eviction.addKey(key);
     if (evictedKey == key) {
-      freeRows.push(row);
-    } else {
-      if (evictedKey != EvictionPolicy.NO_KEY) {
-        freeRows.push(rows.remove(evictedKey));
-      }
-      rows.put(key, row);
-      // Replays now, while the sales since the row's version are few and still retained.
-      row.feed.tryTrack(row);
+      return;
     }
+    if (evictedKey != EvictionPolicy.NO_KEY) {
+      rows.releaseRow(rowIndexes.remove(evictedKey));
+    }
+    int index = createRow(key, value);
+    rowIndexes.put(key, index);
+    // Replays now, while the sales since the row's version are few and still retained.
+    tryTrack(index);
+  }
+
+  private int createRow(int key, SeatSnapshot value) {
+    int index = rows.allocateRow();
+    rows.getRow(index).assignValue(key, Placement.getShard(key, settings.topology()), value);
+    return index;
   }
 
   /** A row that cannot be served may have a version from before a restore, which means nothing. */
-  private boolean shouldReplace(CacheRow existing, CacheRow row) {
-    long existingNanos = findCurrentAtNanos(existing);
-    long rowNanos = findCurrentAtNanos(row);
-    return row.version >= existing.version
-        ? rowNanos >= existingNanos || (row.feed.isBehind(row) && isServable(rowNanos))
+  private boolean shouldReplace(int existingIndex, int index) {
+    CacheRow existing = rows.getRow(existingIndex);
+    CacheRow row = rows.getRow(index);
+    long existingNanos = getCurrentAtNanos(existing, tryTrack(existingIndex));
+    long rowNanos = getCurrentAtNanos(row, tryTrack(index));
+    return row.getVersion() >= existing.getVersion()
+        ? rowNanos >= existingNanos
+            || (feeds.getFeed(row.getShard()).isBehind(row) && isServable(rowNanos))
         : rowNanos > existingNanos && !isServable(existingNanos);
   }
 
@@ -190,20 +217,55 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
     return clock.nanoTime() - currentAtNanos <= maxAgeNanos;
   }
 
-  private void applySale(Sale sale) {
-    CacheRow row = rows.get(sale.key());
-    if (row != null && row.feed.isTracking(row)) {
-      row.markSold(sale.seat());
-    }
-  }
-
   private ChangeFeed getFeed(int key) {
     return feeds.getFeed(Placement.getShard(key, settings.topology()));
   }
 
-  private static long findCurrentAtNanos(CacheRow row) {
-    return row.feed.tryTrack(row)
-        ? Math.max(row.readAtNanos, row.feed.getCurrentAtNanos())
-        : row.readAtNanos;
+  /** As {@link ChangeFeed#tryTrack}. A row that is ahead of its feed is tried again later. */
+  private boolean tryTrack(int index) {
+    CacheRow row = rows.getRow(index);
+    ChangeFeed feed = feeds.getFeed(row.getShard());
+    if (feed.tryTrack(row)) {
+      return true;
+    }
+    if (feed.isBehind(row)) {
+      pendingRows.get(row.getShard()).add(index);
+    }
+    return false;
+  }
+
+  private long getCurrentAtNanos(CacheRow row, boolean isTracked) {
+    return isTracked
+        ? Math.max(row.getReadAtNanos(), feeds.getFeed(row.getShard()).getCurrentAtNanos())
+        : row.getReadAtNanos();
+  }
+
+  private final class FeedListener implements ChangeFeed.Listener {
+    @Override
+    public void onSale(Sale sale) {
+      int index = rowIndexes.get(sale.key());
+      if (index != NO_ROW) {
+        CacheRow row = rows.getRow(index);
+        ChangeFeed feed = feeds.getFeed(row.getShard());
+        if (feed.isTracking(row)) {
+          row.markSold(sale.seat(), feed);
+        }
+      }
+    }
+
+    @Override
+    public void onAdvanced(int shard) {
+      ChangeFeed feed = feeds.getFeed(shard);
+      for (IntIterator indexes = pendingRows.get(shard).iterator(); indexes.hasNext(); ) {
+        CacheRow row = rows.getRow(indexes.nextInt());
+        // A row may have been reused for a key of another shard, whose own set then has it.
+        if (row.getShard() != shard) {
+          indexes.remove();
+        } else if (!feed.isBehind(row)) {
+          indexes.remove();
+          feed.tryTrack(row);
+        }
+      }
+    }
   }
 }

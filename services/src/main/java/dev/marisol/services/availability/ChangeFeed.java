@@ -7,17 +7,25 @@ import dev.marisol.services.protocol.StoreMessage.Sale;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node's position in one shard's sales: its version, its freshness and the recent sales. */
 final class ChangeFeed {
+  /** Keeps rows up to date with the feeds. */
+  interface Listener {
+    /** Receives each sale once the feed's version includes it. */
+    void onSale(Sale sale);
+
+    /**
+     * Runs after each batch of sales, and at least once per {@link #MAX_REPLAYED_SALES} of them, so
+     * that rows that were ahead of the feed are verified while their sales are retained.
+     */
+    default void onAdvanced(int shard) {}
+  }
+
   /** Bounds the scan that brings one entry up to date. */
   static final int MAX_REPLAYED_SALES = 4096;
 
@@ -25,7 +33,8 @@ final class ChangeFeed {
 
   private final int retainedSaleCount;
   private final NanoClock clock;
-  private final Consumer<Sale> onSale;
+  private final int shard;
+  private final Listener listener;
 
   // Rings that grow to retainedSaleCount, indexed by the version less epochVersion.
   private final IntArrayList recentKeys = new IntArrayList();
@@ -43,9 +52,6 @@ final class ChangeFeed {
   /** By bucket of keys, the version after its latest sale of this epoch, or 0. */
   private final long[] bucketVersions = new long[BUCKET_COUNT];
 
-  /** Rows of a later version, which are verified before the sales since then are too many. */
-  private final Set<CacheRow> pendingRows = new ObjectLinkedOpenHashSet<>();
-
   private long version = PollChanges.LATEST;
   private long salesHash;
   private long advancedAtNanos;
@@ -53,10 +59,11 @@ final class ChangeFeed {
   private long currentAtNanos;
   private int epoch;
 
-  ChangeFeed(int retainedSaleCount, NanoClock clock, Consumer<Sale> onSale) {
+  ChangeFeed(int shard, int retainedSaleCount, NanoClock clock, Listener listener) {
     this.clock = clock;
     this.retainedSaleCount = retainedSaleCount;
-    this.onSale = onSale;
+    this.shard = shard;
+    this.listener = listener;
   }
 
   long getVersion() {
@@ -103,12 +110,12 @@ final class ChangeFeed {
     for (long index = version - changes.fromVersion(); index < sales.size(); index++) {
       Sale sale = sales.get((int) index);
       appendSale(sale);
-      onSale.accept(sale);
+      listener.onSale(sale);
       if (version % MAX_REPLAYED_SALES == 0) {
-        trackPendingRows();
+        listener.onAdvanced(shard);
       }
     }
-    trackPendingRows();
+    listener.onAdvanced(shard);
   }
 
   /** Returns the sales after {@code fromVersion}, or null unless all of them are retained. */
@@ -137,33 +144,30 @@ final class ChangeFeed {
     if (isTracking(row)) {
       return true;
     }
-    if (isBehind(row)) {
-      pendingRows.add(row);
+    if (isBehind(row)
+        || !hasSalesSince(row.getVersion(), MAX_REPLAYED_SALES)
+        || getPastHash(row.getVersion()) != row.getSalesHash()) {
       return false;
     }
-    if (!hasSalesSince(row.version, MAX_REPLAYED_SALES)
-        || getPastHash(row.version) != row.salesHash) {
-      return false;
-    }
-    long startVersion = row.version;
-    for (long end = bucketVersions[getBucket(row.key)]; end > startVersion; ) {
+    long startVersion = row.getVersion();
+    for (long end = bucketVersions[getBucket(row.getKey())]; end > startVersion; ) {
       int slot = getSlot(end - 1);
-      if (recentKeys.getInt(slot) == row.key) {
-        row.markSold(recentSeats.getInt(slot));
+      if (recentKeys.getInt(slot) == row.getKey()) {
+        row.markSold(recentSeats.getInt(slot), this);
       }
       end -= linkDistances.getInt(slot);
     }
-    row.feedEpoch = epoch;
+    row.setFeedEpoch(epoch);
     return true;
   }
 
   boolean isTracking(CacheRow row) {
-    return row.feedEpoch == epoch;
+    return row.getFeedEpoch() == epoch;
   }
 
   /** Returns whether the feed has a version, and that of {@code row} is later. */
   boolean isBehind(CacheRow row) {
-    return version != PollChanges.LATEST && row.version > version;
+    return version != PollChanges.LATEST && row.getVersion() > version;
   }
 
   /** An earlier version shows a restore only if it was read after the feed had passed it. */
@@ -171,17 +175,6 @@ final class ChangeFeed {
     return version != PollChanges.LATEST
         && (provenAtNanos < currentAtNanos
             || (changes.getEndVersion() < version && provenAtNanos <= advancedAtNanos));
-  }
-
-  private void trackPendingRows() {
-    for (Iterator<CacheRow> rows = pendingRows.iterator(); rows.hasNext(); ) {
-      CacheRow row = rows.next();
-      // A row may have been reused for a key of another shard.
-      if (row.feed != this || !isBehind(row)) {
-        rows.remove();
-        row.feed.tryTrack(row);
-      }
-    }
   }
 
   private void appendSale(Sale sale) {

@@ -9,25 +9,25 @@ import dev.marisol.services.protocol.StoreMessage.Sale;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** A node's copy of every shard's change feed, which all its caches share. */
 public final class ChangeFeeds {
   private final ChangeFeed[] feeds;
-  private final List<Consumer<Sale>> listeners = new ArrayList<>();
+  private final List<ChangeFeed.Listener> listeners = new ArrayList<>();
 
   /** Creates feeds at no version. A relay retains as many sales as the store would send. */
   ChangeFeeds(int shardCount, boolean isRelay, NanoClock clock) {
     int retainedSaleCount = isRelay ? Changes.MAX_SALES : ChangeFeed.MAX_REPLAYED_SALES;
     feeds = new ChangeFeed[shardCount];
-    Arrays.setAll(feeds, shard -> new ChangeFeed(retainedSaleCount, clock, this::publishSale));
+    Publisher publisher = new Publisher();
+    Arrays.setAll(feeds, shard -> new ChangeFeed(shard, retainedSaleCount, clock, publisher));
   }
 
   ChangeFeed getFeed(int shard) {
     return feeds[shard];
   }
 
-  void addListener(Consumer<Sale> listener) {
+  void addListener(ChangeFeed.Listener listener) {
     listeners.add(listener);
   }
 
@@ -62,9 +62,17 @@ public final class ChangeFeeds {
     }
   }
 
-  private void publishSale(Sale sale) {
-    for (int index = 0; index < listeners.size(); index++) {
-      listeners.get(index).accept(sale);
+  private final class Publisher implements ChangeFeed.Listener {
+    @Override
+    public void onSale(Sale sale) {
+      for (int index = 0; index < listeners.size(); index++) {
+        listeners.get(index).onSale(sale);
+      }
+    }
+
+    @Override
+    public void onAdvanced(int shard) {
+      listeners.forEach(listener -> listener.onAdvanced(shard));
     }
   }
 }
