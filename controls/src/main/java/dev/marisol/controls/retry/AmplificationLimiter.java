@@ -121,6 +121,10 @@ public final class AmplificationLimiter {
   private long newestStartNanos;
   private long nowNanos;
 
+  // Over all buckets: the arrivals less the first attempts, and the cacheable arrivals.
+  private long unattemptedTotal;
+  private long cacheableTotal;
+
   /** Until this time, every first attempt counts as delayed. */
   private long backlogEndNanos;
 
@@ -166,6 +170,8 @@ public final class AmplificationLimiter {
   public void recordRequest(long ageNanos, boolean isCacheable) {
     rotateBuckets();
     getBucket(0).cacheableCount += isCacheable ? 1 : 0;
+    cacheableTotal += isCacheable ? 1 : 0;
+    unattemptedTotal++;
     // The backlog of a pause arrives at once, which says nothing about the requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
     getBucket(0).weightedArrivalCount +=
@@ -273,6 +279,7 @@ public final class AmplificationLimiter {
     } else {
       findBucket(ageNanos).promptAttemptCount += count;
     }
+    unattemptedTotal -= count;
     addAttempts(count);
   }
 
@@ -381,14 +388,7 @@ public final class AmplificationLimiter {
    * as requests. The writes that a surge had shed are no hits.
    */
   private double computeHitsPerBucket() {
-    long unattemptedCount = 0;
-    long cacheableCount = 0;
-    for (Bucket bucket : buckets) {
-      unattemptedCount +=
-          bucket.arrivalCount - bucket.promptAttemptCount - bucket.delayedAttemptCount;
-      cacheableCount += bucket.cacheableCount;
-    }
-    return (double) Math.max(0, Math.min(unattemptedCount, cacheableCount)) / buckets.length;
+    return (double) Math.max(0, Math.min(unattemptedTotal, cacheableTotal)) / buckets.length;
   }
 
   /** Returns the bucket of {@code ageNanos} ago, or the oldest, whose requests no window counts. */
@@ -416,6 +416,9 @@ public final class AmplificationLimiter {
     newestStartNanos += elapsedCount * bucketNanos;
     for (long step = Math.min(elapsedCount, buckets.length); step > 0; step--) {
       newestIndex = (newestIndex + 1) % buckets.length;
+      Bucket oldest = buckets[newestIndex];
+      unattemptedTotal -= oldest.arrivalCount - oldest.promptAttemptCount - oldest.delayedAttemptCount;
+      cacheableTotal -= oldest.cacheableCount;
       buckets[newestIndex] = new Bucket();
     }
     promptHeadroom = 0;
