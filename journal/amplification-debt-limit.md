@@ -70,6 +70,25 @@ Two expected failures of `BrokenPromisesTest` now pass: retries at 2 bookings/s,
 One more granted retry exposed an older delay, in `nodeThatReturnsDuringPartitionRefusesPromptly`. After a long pause, `FailureDetector` took the replies from before it as a sign of health for one more check.
 It now begins the silence at once if they may be older than the hold time. The slowest refusal fell from 50.2 to 40.2 ms.
 
+## Retries at a few requests a second
+
+The seed of the table above had been lucky. With half of the store's queries failing for 15 s, 22 of 100 seeds broke the bound at 2 bookings/s. A window earned the credit of at least 50 requests, which was meant for
+one slow first attempt, but also paid for retries. And a debt was due only at the window's last request, which at this rate often does not come.
+
+Failing seeds of 100, and lost requests over all of them:
+
+| variant | 1/s | 2/s | 3/s | 5/s | 2/s, 30% bookings | lost at 2/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 24 | 22 | 8 | 0 | 14 | 1,395 |
+| That credit pays for no retry | 17 | 13 | 5 | 0 | 1 | 1,436 |
+| And retries may borrow only what the expected requests, less one standard deviation, earn | 17 | 13 | 5 | 0 | 1 | 1,437 |
+| Only windows with several retries repay early | 24 | 22 | 4 | 0 | 2 | 1,396 |
+| Every debt is due 8 requests before the end, with one attempt in transit counted | 15 | 0 | 1 | 0 | 0 | 1,567 |
+| **The debt of retries is due 8 requests before the end** | 16 | 3 | 2 | 0 | 5 | 1,467 |
+
+The variant with no failure at 2/s refused a single user's next booking after one retry, and more of a client's delayed batches, so four unit tests failed. I first suspected the repeats that `RepeatClassifier` forwards as originals;
+without them the same 22 seeds failed. The usual failure is one retry, and one attempt that is in transit as the window begins. At 1/s one such attempt breaks the bound with no retry at all.
+
 ## Left
 
 `shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts` still fails: its backlog exceeds all requests of the next 10 s. First attempts that a slow link to the store holds count when they are sent.

@@ -417,7 +417,8 @@ public final class AmplificationLimiter {
     for (long step = Math.min(elapsedCount, buckets.length); step > 0; step--) {
       newestIndex = (newestIndex + 1) % buckets.length;
       Bucket oldest = buckets[newestIndex];
-      unattemptedTotal -= oldest.arrivalCount - oldest.promptAttemptCount - oldest.delayedAttemptCount;
+      unattemptedTotal -=
+          oldest.arrivalCount - oldest.promptAttemptCount - oldest.delayedAttemptCount;
       cacheableTotal -= oldest.cacheableCount;
       buckets[newestIndex] = new Bucket();
     }
