@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Simulates a run, and tests whether an error in the CPU costs would change a verdict that passes.
@@ -73,10 +74,7 @@ public record CpuMarginRunner(CpuCosts costs, boolean testsExpectedFailure) impl
     if (cpuPeak.utilization() < MIN_REPEATED_UTILIZATION) {
       return factors;
     }
-    Verdict expected =
-        testsExpectedFailure
-            ? Expectation.findExpectation(scenario.expectations(), controls).verdict()
-            : null;
+    Verdict expected = findExpectedVerdict(scenario, controls);
     if (!isCollapsed || expected == Verdict.DEGRADED) {
       factors.add(1 + COST_ERROR);
     }
@@ -86,13 +84,27 @@ public record CpuMarginRunner(CpuCosts costs, boolean testsExpectedFailure) impl
     return factors;
   }
 
+  private @Nullable Verdict findExpectedVerdict(Scenario scenario, ControlSet controls) {
+    return testsExpectedFailure
+        ? Expectation.findExpectation(scenario.expectations(), controls).verdict()
+        : null;
+  }
+
   private Verdict repeatRun(Scenario scenario, ControlSet controls, double costFactor, Path parent)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(parent, "repeat");
+    ProgressListener listener =
+        costFactor < 1
+                && findExpectedVerdict(scenario, controls) == Verdict.COLLAPSED
+                && EarlyStop.isApplicable(scenario, controls)
+            ? new StoreCollapseStop(scenario)
+            : ProgressListener.SILENT;
     try {
       new SimulatedRunner(SimulationHooks.chargeCosts(costs.multiplyCosts(costFactor)))
-          .run(scenario, controls, directory, ProgressListener.SILENT);
-      return RunChecker.checkRun(List.of(directory)).verdict();
+          .run(scenario, controls, directory, listener);
+      return listener.isStopRequested()
+          ? Verdict.COLLAPSED
+          : RunChecker.checkRun(List.of(directory)).verdict();
     } finally {
       PathUtils.deleteDirectory(directory);
     }

@@ -9,6 +9,7 @@ import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.simulation.EarlyStop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,14 +33,19 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
     OutputDirectory.writeScenario(directory, scenario);
     EarlyStop earlyStop = new EarlyStop(scenario);
-    // An action can still end a collapse that has settled.
-    boolean hasActions = !scenario.actions().isEmpty() || controls.equals(ControlSet.RESCUE);
     runner.run(
         scenario,
         controls,
         runDirectory,
-        stopsEarly && mayStopEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
-    Optional<Region> earlyRegion = earlyStop.findRegion();
+        stopsEarly && mayStopEarly && EarlyStop.isApplicable(scenario, controls)
+            ? earlyStop
+            : ProgressListener.SILENT);
+    Optional<Region> earlyRegion =
+        earlyStop
+            .getFinding()
+            .map(
+                finding ->
+                    finding == EarlyStop.Finding.COLLAPSED ? Region.VULNERABLE : Region.OVERLOADED);
     Classification outcome =
         earlyRegion.isPresent()
             ? new Classification(earlyRegion.get(), true, false, Double.NaN, null, null, false)

@@ -8,6 +8,7 @@ import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.SmallForms;
+import dev.marisol.testbed.simulation.EarlyStop;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,8 +85,9 @@ public final class SmallFormsMain {
         run.execute(
             new SimulatedRunner(), directory, mayStopEarly ? earlyStop : ProgressListener.SILENT);
     return earlyStop
-        .findRegion()
-        .map(region -> region == Region.VULNERABLE ? Verdict.COLLAPSED : Verdict.INVALID)
+        .getFinding()
+        .map(
+            finding -> finding == EarlyStop.Finding.COLLAPSED ? Verdict.COLLAPSED : Verdict.INVALID)
         .orElseGet(Failable.asSupplier(() -> RunChecker.checkRun(List.of(runDirectory)).verdict()));
   }
 }

@@ -1,5 +1,6 @@
-package dev.marisol.testbed.sweep;
+package dev.marisol.testbed.simulation;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.RateProfile;
@@ -14,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Ends a run once its live figures show that it is overloaded or collapsed. No figures can show
  * that it will not collapse later. journal/sweep.md compares these rules with complete runs.
  */
-final class EarlyStop implements ProgressListener {
-  static final double HEALTHY_GOODPUT = 0.99;
+public final class EarlyStop implements ProgressListener {
+  /** Why a run was stopped. */
+  public enum Finding {
+    OVERLOADED,
+    COLLAPSED
+  }
+
+  public static final double HEALTHY_GOODPUT = 0.99;
 
   private static final int PRE_TRIGGER_SECONDS = 10;
   private static final int COLLAPSED_SECONDS = 8;
@@ -34,9 +41,9 @@ final class EarlyStop implements ProgressListener {
 
   private final List<RunProgress> beforeTrigger = new ArrayList<>();
   private final List<RunProgress> afterLastChange = new ArrayList<>();
-  private @Nullable Region region;
+  private @Nullable Finding finding;
 
-  EarlyStop(Scenario scenario) {
+  public EarlyStop(Scenario scenario) {
     this.scenario = scenario;
     List<RateProfile.Point> points = scenario.workload().rateProfile().points();
     Duration profileEnd = points.get(points.size() - 1).at();
@@ -44,13 +51,20 @@ final class EarlyStop implements ProgressListener {
         profileEnd.compareTo(scenario.getTriggerEnd()) > 0 ? profileEnd : scenario.getTriggerEnd();
   }
 
-  Optional<Region> findRegion() {
-    return Optional.ofNullable(region);
+  /** An action or an autoscaler can still end a collapse that has settled. */
+  public static boolean isApplicable(Scenario scenario, ControlSet controls) {
+    return scenario.actions().isEmpty()
+        && scenario.autoscalers().isEmpty()
+        && !controls.equals(ControlSet.RESCUE);
+  }
+
+  public Optional<Finding> getFinding() {
+    return Optional.ofNullable(finding);
   }
 
   @Override
   public boolean isStopRequested() {
-    return region != null;
+    return finding != null;
   }
 
   @Override
@@ -59,14 +73,14 @@ final class EarlyStop implements ProgressListener {
     if (!untilTrigger.isNegative()) {
       if (untilTrigger.toSeconds() < PRE_TRIGGER_SECONDS && !Double.isNaN(progress.goodput())) {
         beforeTrigger.add(progress);
-        region = isOverloaded() ? Region.OVERLOADED : null;
+        finding = isOverloaded() ? Finding.OVERLOADED : null;
       }
     } else if (progress.elapsed().compareTo(lastChange) > 0 && progress.activeFaults().isEmpty()) {
       afterLastChange.add(progress);
       if (afterLastChange.size() >= COLLAPSED_SECONDS
           && listLatestSeconds().stream().allMatch(this::isCollapsed)
           && !isImproving()) {
-        region = Region.VULNERABLE;
+        finding = Finding.COLLAPSED;
       }
     }
   }
