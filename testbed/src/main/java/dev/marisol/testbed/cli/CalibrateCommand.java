@@ -12,11 +12,14 @@ import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.simulation.CpuCosts;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +36,7 @@ import picocli.CommandLine.Spec;
             + CpuCosts.FILE_NAME
             + ". Needs an idle machine.")
 final class CalibrateCommand implements Callable<Integer> {
-  private static final int CORES_PER_WORKLOAD = 6;
+  private static final int CORES_PER_WORKLOAD = 3;
   private static final String OBSERVATIONS_FILE = "observations.json";
 
   @Spec private CommandSpec spec;
@@ -46,18 +49,30 @@ final class CalibrateCommand implements Callable<Integer> {
   private int jobCount =
       Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_WORKLOAD);
 
+  @Option(
+      names = "--resume",
+      description = "Keeps the workloads that an earlier calibration in --output has measured.")
+  private boolean resumes;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     OptionRanges.requireInRange(spec, "--jobs", jobCount, 1, 100);
     try (LockedDirectory directory = LockedDirectory.acquire(output.createDirectory("calibrate"))) {
-      directory.archiveEntries(List.of(OBSERVATIONS_FILE, CpuCosts.FILE_NAME), List.of());
-      return calibrateCosts(directory.getPath());
+      Path file = directory.getPath().resolve(OBSERVATIONS_FILE);
+      List<Observation> observations = new ArrayList<>();
+      if (resumes && Files.exists(file)) {
+        observations.addAll(List.of(JsonFiles.readFile(file, Observation[].class)));
+      } else {
+        directory.archiveEntries(List.of(OBSERVATIONS_FILE, CpuCosts.FILE_NAME), List.of());
+      }
+      return calibrateCosts(directory.getPath(), observations);
     }
   }
 
-  private int calibrateCosts(Path directory) throws IOException, InterruptedException {
+  private int calibrateCosts(Path directory, List<Observation> observations)
+      throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    List<Observation> observations = observeWorkloads(directory, out);
+    observeWorkloads(directory, observations, out);
     CpuCosts costs = CostFit.fitCosts(observations, CpuCosts.SHIPPED);
     String columns = "%-34s %-8s %8s %8s %8s%n";
     out.printf(columns, "cores used by workload", "tier", "real", "shipped", "fitted");
@@ -70,7 +85,6 @@ final class CalibrateCommand implements Callable<Integer> {
           formatCores(each.predictCores(CpuCosts.SHIPPED)),
           formatCores(each.predictCores(costs)));
     }
-    JsonFiles.writeFile(directory.resolve(OBSERVATIONS_FILE), observations);
     JsonFiles.writeFile(directory.resolve(CpuCosts.FILE_NAME), costs);
     out.printf(
         "Simulations charge these costs if %s is %s%n",
@@ -78,21 +92,30 @@ final class CalibrateCommand implements Callable<Integer> {
     return ExitStatus.EXPECTED;
   }
 
-  private List<Observation> observeWorkloads(Path directory, PrintWriter out)
+  /** Adds the workloads that {@code observations} lacks, and saves it after each. */
+  private void observeWorkloads(Path directory, List<Observation> observations, PrintWriter out)
       throws IOException, InterruptedException {
-    List<PlannedRun> workloads = Calibration.listWorkloads();
-    out.printf("Running %d workloads of about 45 s, %d at a time.%n", workloads.size(), jobCount);
+    Set<String> measuredNames =
+        observations.stream().map(Observation::workload).collect(Collectors.toSet());
+    List<PlannedRun> workloads =
+        Calibration.listWorkloads().stream()
+            .filter(workload -> !measuredNames.contains(workload.notes().variant()))
+            .toList();
+    out.printf("Running %d workloads of about 30 s, %d at a time.%n", workloads.size(), jobCount);
     Path runs = OutputDirectory.createUnique(directory, "workloads");
-    List<Observation> observations = new ArrayList<>();
     try (JobPool pool = new JobPool(jobCount)) {
       List<CompletableFuture<List<Observation>>> results =
           workloads.stream()
               .map(workload -> pool.submitJob(() -> Calibration.observeWorkload(workload, runs)))
               .toList();
-      pool.awaitResult(JobPool.collectAll(results)).forEach(observations::addAll);
+      for (CompletableFuture<List<Observation>> result : results) {
+        List<Observation> measured = pool.awaitResult(result);
+        observations.addAll(measured);
+        JsonFiles.replaceFile(directory.resolve(OBSERVATIONS_FILE), observations);
+        out.println("  measured " + measured.get(0).workload());
+      }
     }
     PathUtils.deleteDirectory(runs);
-    return observations;
   }
 
   private static String formatCores(double cores) {

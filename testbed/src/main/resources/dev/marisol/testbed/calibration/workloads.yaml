@@ -1,5 +1,6 @@
 # The workloads of marisol calibrate. Each variant keeps one mix of work steady from 4 s to 14 s,
 # and none saturates a node. A surge raises the rate without changing a node's compiler.
+# A TTL of 1h keeps a run from being prolonged until its entries expire.
 duration: 15s
 recovery_window: 1s
 trigger: {at: 1s, duration: 1s}
@@ -11,8 +12,9 @@ gateway: {retries: 0}
 booking: {retries: 0, max_concurrency: 8192}
 store: {capacity: 40000, service_time: 2ms}
 variants:
-  - {name: idle, controls: "on", set: {workload.rate: 10}}
-  - {name: throttled, controls: "on", set: {workload.rate: 10}}
+  # Rare bookings would prolong these two runs to minutes.
+  - {name: idle, controls: "on", set: {workload.rate: 10, workload.booking_share: 0}}
+  - {name: throttled, controls: "on", set: {workload.rate: 10, workload.booking_share: 0}}
   - {name: sparse reads, controls: "on", set: {workload.rate: 300}}
   - {name: reads, controls: "on"}
   - name: reads in a surge
@@ -23,6 +25,7 @@ variants:
     set: {faults: [{at: 1s, type: surge, factor: 10, duration: 14s}]}
   - {name: busy reads, controls: "on", set: {workload.rate: 10000}}
   - {name: very busy reads, controls: "on", set: {workload.rate: 50000}}
+  - {name: very busy forwarded reads, controls: on-without-edge-cache, set: {workload.rate: 50000}}
   - {name: very busy reads without controls, controls: "off", set: {workload.rate: 50000}}
   - {name: misses, controls: "off", set: {workload.rate: 3500, cache.ttl: 1ms}}
   - name: misses in a surge
@@ -38,12 +41,14 @@ variants:
   - name: refusals at the gateway
     controls: "off"
     set:
+      cache.ttl: 1h
       faults:
         - {at: 1s, type: surge, factor: 10, duration: 14s}
         - {at: 1s, type: error, target: gateway, duration: 14s}
   - name: refusals at the booking node
     controls: "off"
     set:
+      cache.ttl: 1h
       faults:
         - {at: 1s, type: surge, factor: 10, duration: 14s}
         - {at: 1s, type: error, target: booking, duration: 14s}
@@ -65,6 +70,7 @@ variants:
   - name: reads in batches
     controls: "off"
     set:
+      cache.ttl: 1h
       faults:
         - {at: 1s, type: surge, factor: 4, duration: 14s}
         - {at: 4s, type: pause, target: gateway, duration: 700ms}
@@ -80,6 +86,7 @@ variants:
   - name: connections in batches
     controls: "off"
     set:
+      cache.ttl: 1h
       rider.protocol: http1
       faults:
         - {at: 1s, type: delay, target: gateway, latency: 1500ms, duration: 14s}
@@ -96,6 +103,7 @@ variants:
   - name: abandoned connections
     controls: "off"
     set:
+      cache.ttl: 1h
       rider: {protocol: http1, timeout: 50ms}
       faults:
         - {at: 4s, type: pause, target: gateway, duration: 700ms}

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.Work;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -37,6 +39,18 @@ class CostFitTest {
     nanos.forEach(
         (work, cost) -> assertThat(fitted.nanos().get(work)).isCloseTo(cost, withinPercentage(5)));
     assertThat(fitted.optimizedFactor()).isCloseTo(0.4, withinPercentage(5));
+  }
+
+  @Test
+  void noWorkloadIsProlongedForARelapseOrForRareBookings() throws Exception {
+    assertThat(Calibration.listWorkloads())
+        .allSatisfy(
+            workload -> {
+              Scenario scenario = workload.scenario();
+              assertThat(scenario.getMeasuredDuration(scenario.getTriggerEnd()))
+                  .as(workload.directoryName())
+                  .isLessThanOrEqualTo(Duration.ofSeconds(26));
+            });
   }
 
   @Test
