@@ -1,5 +1,7 @@
 # A concurrency limit that needs no size
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 ## Problem
 
 The gate needed a worker count. Four times too large cost 60% of the goodput where throughput falls with concurrency,

@@ -1,5 +1,7 @@
 # An asynchronous cache miss turned the HTTP gate off
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. A handler started `getAsync` (a 20 ms load) beside a query. At twice the capacity it answered nothing in time, and got no limit.
 
 **Cause.** The fix of [a deadlock](cache-load-deadlocks-gate.md) suspended every permit of a pending read, and any suspension hid the request's latency from the detectors.

@@ -1,5 +1,7 @@
 # Cache hits hid the queue of a route's misses
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester: critical misses lost 3% to 13% among normal hits and misses, varying from run to run. With three or more hits per miss, the misses timed out.
 
 **Cause.** A simulation of that service, over 40 seeds, lost 8% of the critical requests with one hit per miss, and 44% with two. Traces showed two causes.

@@ -1,5 +1,7 @@
 # A cache load deadlocked a data source gate
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. Transactions read a `LookAsideCache` whose loader used the same gated pool. After a surge, each invalidation stopped all queries for `loadTimeout`:
 627 of 4,469 requests were answered.
 

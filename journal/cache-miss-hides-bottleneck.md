@@ -1,5 +1,7 @@
 # A route whose requests all missed the cache got no limit
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model in simulation. Each request blocked in `LookAsideCache.get`, and then queried an ungated pool at twice its capacity.
 
 **Cause.** A suspension hid the request's whole latency from the detectors. It also freed the worker at once, so one free worker admitted the whole queue.

@@ -1,5 +1,7 @@
 # Delayed requests at a database's gate
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 A model tester suspected both bugs from the code. Both are open.
 
 ## Critical requests are shed

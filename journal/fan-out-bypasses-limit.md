@@ -1,5 +1,7 @@
 # A fan-out bypassed a fixed limit
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. One request ran 40 `runCall` tasks at once through `WorkerGate(4)`.
 
 **Cause.** All tasks of a request shared one list of permits, and any permit in it exempted all of them. The exemption keeps a transaction that waits for

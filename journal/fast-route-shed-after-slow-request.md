@@ -1,5 +1,7 @@
 # A fast route was shed after one slow request
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. A route's first request took 300 ms. While a critical route was overloaded, all 587 of its later, fast requests were shed.
 
 **Cause.** Priorities across routes spare a route by its mean service time. A shed route gets no sample that could correct that mean.

@@ -1,5 +1,7 @@
 # A healthy slow route was shed
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. A route that slept 400 ms, at 80% of Tomcat's 200 threads, lost 47% of its requests.
 
 **Cause.** At 180 busy threads, a request older than 350 ms counted as a stall, and the limit fell to a quarter without verification.

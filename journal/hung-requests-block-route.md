@@ -1,5 +1,7 @@
 # Hung requests blocked a healthy route
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. After an overload had set the limit to 8, eight requests hung on a paused dependency. The route then answered nothing for 70 s.
 
 **Cause.** They held every worker. A probe needed a free one, and the limit expired only when a request started.

@@ -1,5 +1,7 @@
 # Overloads that the gate detects late
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model in simulation. `LateDetectionTest` shows each. [Rare misses](cache-hits-hide-misses.md) are fixed.
 
 ## Slowdowns

@@ -1,5 +1,7 @@
 # A limit was confirmed without evidence
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model's search over 6,000 seeds of `HealthyService`. Two heavy-tailed services without a bottleneck lost 9% and 20% of their requests.
 
 **Cause.** An undecided experiment confirmed the limit if the mean latency had fallen at all, which one outlier or a few running requests achieve.

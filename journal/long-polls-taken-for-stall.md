@@ -1,5 +1,7 @@
 # Long polls and streams were taken for a stall
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. After some prompt replies, 30 subscribers waited for 32 s on an idle server, and 45 of 50 new ones got 429.
 
 **Cause.** `SlowdownDetector` cannot tell a poll from a stalled request by its age. The starter recognized only `SseEmitter` as a stream.

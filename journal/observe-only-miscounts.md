@@ -1,5 +1,7 @@
 # Observe-only mode miscounted sheds
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model in simulation. At twice a pool's capacity it counted 4% sheds, where enforcement sheds 50%. At 80% load on mixed routes it counted 12%, against 0.
 
 **Cause.** A shadow held its worker for the measured mean service time. An experiment on the limit did not change that, so the limit was withdrawn or arbitrary.

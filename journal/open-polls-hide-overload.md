@@ -1,5 +1,7 @@
 # Open long polls defeated the limit of other routes
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. Beside 500 idle polls on Jetty, a route at twice its capacity answered 9 to 25 requests/s of 200. On Tomcat the polls were shed instead.
 
 **Cause.** The polls counted as workers. Concurrency then barely rose in relative terms, and the first limit was above the number of polls.

@@ -1,5 +1,7 @@
 # A background route was shed last
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. At twice a pool's capacity, a background route at 5/s lost 6% of its requests, and a normal or critical route 52%.
 
 **Cause.** Each route's share of the workers is rounded up to one, and each route shed by its own queue. A small route never filled that.

@@ -1,5 +1,7 @@
 # The slow start shed long polls
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Found by a model tester. A freshly started Tomcat refused over 40% of 962 long polls.
 
 **Cause.** The polls began [the slow start](start-in-overload.md). Each further one waited on a server thread until none was left, and the gate sheds on a full server.

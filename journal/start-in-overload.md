@@ -1,5 +1,7 @@
 # A service that started in an overload stayed collapsed
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 Known from simulation, and shown on a real server by a model tester. A service whose throughput falls with concurrency, started at five times its capacity, answered nothing.
 
 **Cause.** About a dozen requests complete before the collapse. Every detector needed more completions, or an earlier service time.

@@ -1,5 +1,7 @@
 # Admission for blocking services
 
+The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+
 ## Problem
 
 The controller predicts delay from a queue that it can see. In a servlet application the queues are inside

@@ -9,6 +9,7 @@ import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ServerCall;
+import io.grpc.Status;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +91,7 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
       super.onHalfClose();
     } catch (RuntimeException | Error e) {
-      call.releasePermit();
+      call.releasePermit(Status.Code.UNKNOWN);
       throw e;
     }
     if (call.isClosed()) {

@@ -24,9 +24,9 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
   @Override
   public void close(Status status, Metadata trailers) {
     isClosed = true;
-    releasePermit();
     Throwable cause = status.getCode() == Status.Code.UNKNOWN ? status.getCause() : null;
     ShedReason reason = cause == null ? null : ShedException.findReason(cause);
+    releasePermit(reason == null ? status.getCode() : Status.Code.CANCELLED);
     if (reason == null) {
       super.close(status, trailers);
       return;
@@ -68,11 +68,16 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
     return permit;
   }
 
-  void releasePermit() {
+  /** Releases the permit with the outcome that {@code code} stands for. */
+  void releasePermit(Status.Code code) {
     Permit heldPermit = permit;
     permit = null;
     if (heldPermit != null) {
-      heldPermit.close();
+      switch (code) {
+        case UNKNOWN, INTERNAL, UNAVAILABLE, DEADLINE_EXCEEDED -> heldPermit.closeAsFailure();
+        case CANCELLED, RESOURCE_EXHAUSTED -> heldPermit.discard();
+        default -> heldPermit.close();
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionRequest;
@@ -20,6 +21,8 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes each request through a {@link WorkerGate}, and makes its {@link RequestContext} current
@@ -50,7 +53,11 @@ public final class AdmissionFilter extends HttpFilter {
   private final String admittedAttribute =
       AdmissionFilter.class.getName() + "." + UUID.randomUUID();
 
-  private final transient WorkerGate gate;
+  private final transient Function<HttpServletRequest, WorkerGate> gateSelector;
+
+  /** Null if no long polls are declared, so that any asynchronous request may be one. */
+  private final transient @Nullable Predicate<HttpServletRequest> isLongPoll;
+
   private final transient ContextHeaders headers;
   private final transient Function<HttpServletRequest, Priority> classifier;
   private final transient Function<HttpServletRequest, String> partitioner;
@@ -72,7 +79,8 @@ public final class AdmissionFilter extends HttpFilter {
   public AdmissionFilter(
       WorkerGate gate, ContextHeaders headers, Function<HttpServletRequest, Priority> classifier) {
     this(
-        gate,
+        request -> gate,
+        /* isLongPoll= */ null,
         headers,
         classifier,
         request -> AdmissionRequest.DEFAULT_PARTITION,
@@ -80,12 +88,14 @@ public final class AdmissionFilter extends HttpFilter {
   }
 
   private AdmissionFilter(
-      WorkerGate gate,
+      Function<HttpServletRequest, WorkerGate> gateSelector,
+      @Nullable Predicate<HttpServletRequest> isLongPoll,
       ContextHeaders headers,
       Function<HttpServletRequest, Priority> classifier,
       Function<HttpServletRequest, String> partitioner,
       ShedResponder shedResponder) {
-    this.gate = gate;
+    this.gateSelector = gateSelector;
+    this.isLongPoll = isLongPoll;
     this.headers = headers;
     this.classifier = classifier;
     this.partitioner = partitioner;
@@ -94,12 +104,33 @@ public final class AdmissionFilter extends HttpFilter {
 
   /** Returns a copy that queues each request in the partition that {@code newPartitioner} names. */
   public AdmissionFilter withPartitioner(Function<HttpServletRequest, String> newPartitioner) {
-    return new AdmissionFilter(gate, headers, classifier, newPartitioner, shedResponder);
+    return new AdmissionFilter(
+        gateSelector, isLongPoll, headers, classifier, newPartitioner, shedResponder);
+  }
+
+  /**
+   * Returns a copy that passes each request through the gate that {@code newSelector} returns, in
+   * place of the constructor's. Give each pool of a scarce resource its own gate.
+   */
+  public AdmissionFilter withGateSelector(Function<HttpServletRequest, WorkerGate> newSelector) {
+    return new AdmissionFilter(
+        newSelector, isLongPoll, headers, classifier, partitioner, shedResponder);
+  }
+
+  /**
+   * Returns a copy in which the requests that {@code newIsLongPoll} accepts bypass the gate and
+   * have no deadline. They keep their priority at inner gates, such as that of a database. Every
+   * other asynchronous request then counts as work for as long as it runs.
+   */
+  public AdmissionFilter withLongPolls(Predicate<HttpServletRequest> newIsLongPoll) {
+    return new AdmissionFilter(
+        gateSelector, newIsLongPoll, headers, classifier, partitioner, shedResponder);
   }
 
   /** Returns a copy that answers sheds with {@code newResponder}. */
   public AdmissionFilter withShedResponder(ShedResponder newResponder) {
-    return new AdmissionFilter(gate, headers, classifier, partitioner, newResponder);
+    return new AdmissionFilter(
+        gateSelector, isLongPoll, headers, classifier, partitioner, newResponder);
   }
 
   @Override
@@ -108,7 +139,7 @@ public final class AdmissionFilter extends HttpFilter {
       throws IOException, ServletException {
     if (request.getAttribute(admittedAttribute) instanceof Admission earlier) {
       try (RequestContext.Scope unused = CurrentPermit.attach(earlier.permit())) {
-        runChain(request, response, chain, earlier.context());
+        runChain(request, response, chain, earlier);
       }
       return;
     }
@@ -128,10 +159,16 @@ public final class AdmissionFilter extends HttpFilter {
     }
     AdmissionRequest admission =
         ServerQueueTimer.createRequest(context, partitioner.apply(request));
-    Permit permit = acquirePermit(admission);
+    context = admission.context();
+    if (isLongPoll != null && isLongPoll.test(request)) {
+      context = context.withDeadline(context.deadline().withExpiry(Deadline.NEVER));
+      admission = new AdmissionRequest(context.withPriority(Priority.EXEMPT));
+    }
+    WorkerGate gate = gateSelector.apply(request);
+    Permit permit = acquirePermit(gate, admission);
     ShedReason reason = permit.getShedReason();
     if (reason == null) {
-      runAdmitted(request, response, chain, admission.context(), permit);
+      runAdmitted(request, response, chain, gate, new Admission(context, permit));
     } else if (request.getDispatcherType() == DispatcherType.INCLUDE) {
       // An include cannot set the status, so the shed would become part of a successful page.
       throw new ShedException(reason);
@@ -144,25 +181,25 @@ public final class AdmissionFilter extends HttpFilter {
       HttpServletRequest request,
       HttpServletResponse response,
       FilterChain chain,
-      RequestContext context,
-      Permit permit)
+      WorkerGate gate,
+      Admission admission)
       throws IOException, ServletException {
-    boolean isReleaseDeferred = false;
+    Permit permit = admission.permit();
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
-      request.setAttribute(admittedAttribute, new Admission(context, permit));
-      AdmittedRequest admitted = new AdmittedRequest(request, gate, permit);
-      runChain(admitted, response, chain, context);
+      request.setAttribute(admittedAttribute, admission);
+      AdmittedRequest admitted = new AdmittedRequest(request, response, gate, permit);
+      runChain(admitted, response, chain, admission);
       if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
-        isReleaseDeferred = true;
-        if (request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
+        if (isLongPoll == null && request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
           gate.markAsynchronous(permit);
         }
+      } else {
+        admitted.releasePermit();
       }
-    } finally {
-      if (!isReleaseDeferred) {
-        permit.close();
-      }
+    } catch (Throwable failure) {
+      permit.closeAsFailure();
+      throw failure;
     }
   }
 
@@ -172,7 +209,8 @@ public final class AdmissionFilter extends HttpFilter {
         || (contentType != null && contentType.startsWith("text/event-stream"));
   }
 
-  private Permit acquirePermit(AdmissionRequest admission) throws ServletException {
+  private static Permit acquirePermit(WorkerGate gate, AdmissionRequest admission)
+      throws ServletException {
     try {
       return gate.acquire(admission);
     } catch (InterruptedException e) {
@@ -185,8 +223,9 @@ public final class AdmissionFilter extends HttpFilter {
       HttpServletRequest request,
       HttpServletResponse response,
       FilterChain chain,
-      RequestContext context)
+      Admission admission)
       throws IOException, ServletException {
+    RequestContext context = admission.context();
     GatedResponse gated = GatedResponse.findWrapper(response);
     HttpServletResponse visible = response;
     if (gated == null) {
@@ -197,7 +236,7 @@ public final class AdmissionFilter extends HttpFilter {
         }
         return;
       }
-      gated = new GatedResponse(request, response, shedResponder);
+      gated = new GatedResponse(request, response, shedResponder, admission.permit());
       visible = gated;
     }
     boolean isOutermost =

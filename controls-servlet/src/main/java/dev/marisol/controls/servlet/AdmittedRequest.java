@@ -9,7 +9,7 @@ import jakarta.servlet.AsyncListener;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.concurrent.CompletionStage;
@@ -21,18 +21,33 @@ import org.jspecify.annotations.Nullable;
  * next use of the {@link AsyncContext}, that of {@link AdmissionFilter#BLOCKING_WORK_ATTRIBUTE}, or
  * the gate's timeout for abandoned work.
  */
-final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncListener {
+final class AdmittedRequest extends PausingRequest implements AsyncListener {
+  private static final int TOO_MANY_REQUESTS = 429;
+
   private final WorkerGate gate;
-  private final Permit permit;
+  private final HttpServletResponse response;
   private final IdentityHashMap<AsyncContext, AsyncContext> proxies = new IdentityHashMap<>(2);
   private volatile boolean isAbandoned;
   private volatile boolean isComplete;
   private volatile @Nullable CompletionStage<?> workEnd;
 
-  AdmittedRequest(HttpServletRequest request, WorkerGate gate, Permit permit) {
-    super(request);
+  AdmittedRequest(
+      HttpServletRequest request, HttpServletResponse response, WorkerGate gate, Permit permit) {
+    super(request, permit);
+    this.response = response;
     this.gate = gate;
-    this.permit = permit;
+  }
+
+  /** Releases the permit. A 5xx is a failure, and a 429 did none of the request's work. */
+  void releasePermit() {
+    int status = response.getStatus();
+    if (status >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
+      permit.closeAsFailure();
+    } else if (status == TOO_MANY_REQUESTS) {
+      permit.discard();
+    } else {
+      permit.close();
+    }
   }
 
   @Override
@@ -60,7 +75,7 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
         var unused = end.thenRun(permit::close);
       }
     } else {
-      permit.close();
+      releasePermit();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.controls.servlet;
 
+import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.ShedRecord;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response that the application sees. Once the request's {@link ShedRecord} holds a shed, it
  * drops the application's status, headers and body, which describe an error that did not happen,
- * and sends the shed instead.
+ * and sends the shed instead. It also pauses the permit during each write, which may wait for the
+ * client.
  */
 final class GatedResponse extends HttpServletResponseWrapper {
   /** A call of the container's response. */
@@ -38,16 +40,22 @@ final class GatedResponse extends HttpServletResponseWrapper {
   private final HttpServletResponse original;
 
   private final ShedResponder responder;
+  private final Permit permit;
   private final AtomicBoolean isShedSent = new AtomicBoolean();
   private volatile boolean isDispatching;
   private @Nullable GatedStream stream;
   private @Nullable GatedWriter writer;
 
-  GatedResponse(HttpServletRequest request, HttpServletResponse response, ShedResponder responder) {
+  GatedResponse(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      ShedResponder responder,
+      Permit permit) {
     super(response);
     this.request = request;
     this.original = response;
     this.responder = responder;
+    this.permit = permit;
   }
 
   /** Returns the wrapper that an outer filter or an earlier dispatch added to {@code response}. */
@@ -104,7 +112,12 @@ final class GatedResponse extends HttpServletResponseWrapper {
 
   private void writeOutput(Output output) throws IOException {
     if (!isShed()) {
-      output.write();
+      permit.pause();
+      try {
+        output.write();
+      } finally {
+        permit.resume();
+      }
       if (original.isCommitted()) {
         shedRecord.markResponseCommitted();
       }

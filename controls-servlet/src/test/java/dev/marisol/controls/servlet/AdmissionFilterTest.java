@@ -1,5 +1,6 @@
 package dev.marisol.controls.servlet;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ContextHeaders;
@@ -22,6 +23,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -124,6 +126,8 @@ class AdmissionFilterTest {
           request.getRequestDispatcher("/fragment").include(request, response);
           response.getOutputStream().print("</p>");
         }
+        case "/upload" -> response.getOutputStream().write(request.getInputStream().readAllBytes());
+        case "/bad-gateway" -> response.setStatus(502);
         case "/throw" -> throw new IOException("planned failure");
         default -> response.setStatus(200);
       }
@@ -212,6 +216,34 @@ class AdmissionFilterTest {
 
     assertThat(response.statusCode()).isEqualTo(500);
     assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
+  }
+
+  @Test
+  void requestThatWaitsForItsBodyFreesItsSlot() throws Exception {
+    WorkerGate adaptive = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).build();
+    server.stop();
+    startServer(adaptive);
+    try (Socket upload = new Socket(server.getURI().getHost(), server.getURI().getPort())) {
+      upload
+          .getOutputStream()
+          .write("GET /upload HTTP/1.0\r\nContent-Length: 2\r\n\r\n{".getBytes(US_ASCII));
+      seenContexts.take();
+
+      assertThat(sendRequest("/ok", "Request-Timeout-Ms", "5000").get().statusCode())
+          .isEqualTo(200);
+      upload.getOutputStream().write('}');
+      assertThat(new String(upload.getInputStream().readAllBytes(), US_ASCII)).endsWith("{}");
+    }
+  }
+
+  @Test
+  void serverErrorIsNoCompletedWork() throws Exception {
+    sendRequest("/throw").get();
+    sendRequest("/bad-gateway").get();
+
+    // Blocks until the only slot is free.
+    gate.acquire(RequestContext.DEFAULT);
+    assertThat(gate.getServiceTimeNanos()).isZero();
   }
 
   @Test

@@ -52,8 +52,15 @@ public final class AdmissionAutoConfiguration {
   }
 
   @Bean
+  PoolGates admissionPoolGates(
+      AdmissionProperties properties, @Qualifier(GATE_BEAN) WorkerGate gate) {
+    return new PoolGates(properties, gate);
+  }
+
+  @Bean
   FilterRegistrationBean<AdmissionFilter> admissionFilterRegistration(
       @Qualifier(GATE_BEAN) WorkerGate gate,
+      PoolGates pools,
       AdmissionProperties properties,
       ShedResponder responder,
       ObjectProvider<RequestMappingInfoHandlerMapping> mappings,
@@ -75,8 +82,12 @@ public final class AdmissionAutoConfiguration {
                     CorsUtils.isPreFlightRequest(request)
                         ? Priority.EXEMPT
                         : priorities.obtain().findConfiguredValue(request))
+            .withGateSelector(pools::findGate)
             .withPartitioner(request -> partitions.obtain().findValue(request))
             .withShedResponder(new CorsShedResponder(responder, beans));
+    if (!properties.longPolls().isEmpty()) {
+      filter = filter.withLongPolls(RouteTable.createLongPolls(properties)::findConfiguredValue);
+    }
     FilterRegistrationBean<AdmissionFilter> registration = new FilterRegistrationBean<>(filter);
     registration.setOrder(FILTER_ORDER);
     registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);

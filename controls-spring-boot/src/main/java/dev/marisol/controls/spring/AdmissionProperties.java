@@ -7,6 +7,7 @@ import dev.marisol.controls.admission.WorkerGate;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
@@ -26,6 +27,8 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param exempt routes that bypass the gate
  * @param critical routes that are shed last
  * @param background routes that are shed first
+ * @param longPolls routes that wait for an event. They bypass the gate and have no deadline
+ * @param pools for each name, the routes that use one scarce resource. They get a gate of their own
  * @param gateDataSources whether each {@code DataSource} gets a gate of its own, so that requests
  *     which need no connection do not wait behind those that do. Off by default, because it can
  *     shed a request whose handler has already had an effect. Turn it on if each handler is one
@@ -42,6 +45,8 @@ public record AdmissionProperties(
     @DefaultValue({"/actuator/**", "/healthz", "/livez", "/readyz"}) List<String> exempt,
     @DefaultValue List<String> critical,
     @DefaultValue List<String> background,
+    @DefaultValue List<String> longPolls,
+    @DefaultValue Map<String, List<String>> pools,
     boolean gateDataSources) {
   static final String PREFIX = "marisol.admission";
 

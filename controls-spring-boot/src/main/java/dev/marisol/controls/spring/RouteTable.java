@@ -27,6 +27,15 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
     return new RouteTable<>(priorities, Priority.NORMAL);
   }
 
+  /** Returns a table in which the declared long polls have the value true. */
+  static RouteTable<Boolean> createLongPolls(AdmissionProperties properties) {
+    Map<RoutePattern, Boolean> polls = new LinkedHashMap<>();
+    properties
+        .longPolls()
+        .forEach(text -> polls.put(RoutePattern.parseRoute("long-polls", text), true));
+    return new RouteTable<>(polls, false);
+  }
+
   /** Exempts Actuator's endpoints, wherever they are mapped, unless {@code priorities} has them. */
   static RouteTable<Priority> addActuatorRoutes(
       RouteTable<Priority> priorities, Stream<RequestMappingInfoHandlerMapping> mappings) {
@@ -66,6 +75,9 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
 
   /** Matches with or without that prefix, since a user may write a route either way. */
   V findConfiguredValue(HttpServletRequest request) {
+    if (valuesByRoute.isEmpty()) {
+      return defaultValue;
+    }
     return findValue(
         request.getMethod(),
         RoutePattern.parsePath(request),

@@ -257,6 +257,29 @@ class StarterTest {
   }
 
   @Test
+  void declaredLongPollHoldsNoSlotAndHasNoDeadline() throws Exception {
+    WorkerGate gate = startApplication("marisol.admission.long-polls=/poll/**");
+
+    assertThat(sendRequest("/poll/true", 0).get().statusCode()).isEqualTo(200);
+    assertThat(gate.getAdmittedCount()).isZero();
+    assertThat(sendRequest("/priority/a", 0).get().statusCode()).isEqualTo(429);
+  }
+
+  @Test
+  void fullPoolDoesNotDelayTheOtherRoutes() throws Exception {
+    WorkerGate gate =
+        startApplication(
+            "marisol.admission.pools.uploads=/upload/**", "marisol.admission.limit.max=1");
+    var upload = sendRequest("/upload/1", 100_000);
+    waitUntil(() -> readMeter("running", "http.uploads") == 1);
+
+    assertThat(sendRequest("/priority/a", 100_000).get().statusCode()).isEqualTo(200);
+    assertThat(gate.getAdmittedCount()).isOne();
+    application.getBean(Application.class).uploadEnd.countDown();
+    assertThat(upload.get().statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void longPollsAreNotAStall() throws Exception {
     WorkerGate gate = startApplication();
     for (int index = 0; index < 20; index++) {

@@ -1,5 +1,6 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import java.util.Objects;
 
@@ -19,7 +20,6 @@ public record AdmissionRequest(
   public static final String DEFAULT_PARTITION = "";
 
   static final double FULL_SHARE = 0.9;
-  private static final double EXHAUSTED_SHARE = 0.98;
 
   /** Rejects null components. */
   public AdmissionRequest {
@@ -42,7 +42,8 @@ public record AdmissionRequest(
     return busyThreadShare > FULL_SHARE;
   }
 
-  boolean isServerExhausted() {
-    return busyThreadShare > EXHAUSTED_SHARE;
+  /** Returns a deadline that still has its whole timeout. */
+  Deadline getDeadlineOnArrival() {
+    return Deadline.of(() -> 0, 0, context.deadline().getTimeoutNanos());
   }
 }

@@ -1,8 +1,8 @@
 package dev.marisol.controls.admission;
 
 /**
- * How many requests a {@link WorkerGate} lets run at once. Between its bounds, the limit moves to
- * the lowest concurrency that gives the service's highest throughput. Immutable.
+ * How many requests a {@link WorkerGate} lets run at once. Between its bounds, the limit stays a
+ * little above the concurrency that gives the service's highest throughput. Immutable.
  *
  * @param min the lowest limit, at least 1
  * @param initial the limit until there is evidence of contention

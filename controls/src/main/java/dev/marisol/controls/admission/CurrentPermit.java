@@ -3,151 +3,220 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
-import java.util.Collection;
+import dev.marisol.controls.Timer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The permits of the request that this thread serves. A thread never waits at a gate whose permit
- * it holds, and the tasks that it submits can use that permit one at a time. While it waits for a
- * resource that has a limit of its own, its worker is free for other requests, so that cache hits
- * do not wait behind misses.
+ * The permits of the task that this thread runs. A task never waits at a gate whose permit it
+ * holds, and it can {@linkplain #lend lend} that permit to the tasks that it submits.
  */
 public final class CurrentPermit {
-  /**
-   * What one task of a request holds.
-   *
-   * @param attached the permit that an adapter attached, or an untracked one outside a request
-   * @param holder the task itself
-   * @param ancestors its submitter and theirs, nearest first. Each may acquire a permit later, and
-   *     then wait for this task
-   */
-  private record Holdings(Permit attached, PermitHolder holder, List<PermitHolder> ancestors) {}
-
-  /** Longer than a lookup in a cache server, which should not free a connection's permit. */
+  /** A request may work beside a pending result, so most results complete before it is paused. */
   private static final long SUSPENSION_DELAY_NANOS = 10_000_000;
 
-  /** Pending work rarely needs an adapter's gate, so this delay only has to end a deadlock. */
   private static final long ATTACHED_SUSPENSION_DELAY_NANOS = 1_000_000_000;
 
-  private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
+  /** What one task of a request holds. */
+  static final class Task {
+    /** The permit that an adapter attached to the request. */
+    final Permit attached;
 
-  /** The holdings of a thread outside any scope. */
-  private static final ThreadLocal<Holdings> ROOT =
+    /** Tasks that have ended are unlinked, so that an endless chain of tasks uses no memory. */
+    volatile @Nullable Task submitter;
+
+    /** Only the task's own thread replaces the list. */
+    volatile List<GatePermit> permits;
+
+    final Thread thread = Thread.currentThread();
+    volatile boolean hasEnded;
+
+    Task(Permit attached, @Nullable Task submitter, List<GatePermit> permits) {
+      this.attached = attached;
+      this.submitter = submitter;
+      this.permits = permits;
+    }
+
+    @Nullable GatePermit findPermit(GateQueue queue) {
+      for (GatePermit permit : permits) {
+        if (permit.queue == queue && !permit.isReleased) {
+          return permit;
+        }
+      }
+      return null;
+    }
+
+    Stream<GatePermit> streamOpenPermits() {
+      return permits.stream().filter(permit -> !permit.isReleased);
+    }
+  }
+
+  /** The task of a thread outside any scope. It counts as ended. */
+  private static final ThreadLocal<Task> CURRENT =
       ThreadLocal.withInitial(
-          () ->
-              new Holdings(
-                  NO_REQUEST, new PermitHolder(List.of(), Thread.currentThread()), List.of()));
-
-  private static final ThreadLocal<Holdings> CURRENT = ThreadLocal.withInitial(ROOT::get);
+          () -> {
+            Task root = new Task(UntrackedPermit.GRANTED, null, List.of());
+            root.hasEnded = true;
+            return root;
+          });
 
   private CurrentPermit() {}
 
   /** Makes {@code permit} the current one of this thread until the scope is closed. */
   public static Scope attach(Permit permit) {
-    Holdings current = CURRENT.get();
-    Scope scope = startTask(permit, current.holder().permits, current.ancestors());
+    Task current = CURRENT.get();
+    Scope scope = startTask(new Task(permit, current.submitter, current.permits));
     recordPermit(permit);
+    if (permit instanceof GatePermit gatePermit) {
+      gatePermit.holder = CURRENT.get();
+    }
     return scope;
   }
 
   /**
-   * Returns a function that gives another thread the permits of this one, until its scope is
-   * closed. {@link RequestContext#captureRequest} uses it.
+   * Returns a function that makes another thread a task of this one, until its scope is closed.
+   * {@link RequestContext#captureRequest} uses it.
    */
   public static Supplier<Scope> capturePermits() {
-    Holdings current = CURRENT.get();
-    Permit attached = current.attached();
-    List<PermitHolder> ancestors = listSubmitters(current);
-    return () -> startTask(attached, List.of(), ancestors);
+    Task current = CURRENT.get();
+    Permit attached = current.attached;
+    Task above = current.submitter;
+    while (above != null && above.hasEnded && above.streamOpenPermits().findAny().isEmpty()) {
+      above = above.submitter;
+    }
+    current.submitter = above;
+    // Outside any scope, the permits that this thread acquires later belong to unrelated work.
+    Task submitter = current.hasEnded ? copyEndedTask(current) : current;
+    return () -> startTask(new Task(attached, submitter, List.of()));
   }
 
-  private static List<PermitHolder> listSubmitters(Holdings current) {
-    PermitHolder holder = current.holder();
-    if (holder.equals(ROOT.get().holder())) {
-      // Outside any scope, the thread's later permits belong to unrelated work.
-      return holder.permits.isEmpty() ? List.of() : List.of(new PermitHolder(holder.permits, null));
-    }
-    return current.ancestors().isEmpty()
-        ? List.of(holder)
-        : streamHolders(current).filter(PermitHolder::isActive).toList();
+  private static Task copyEndedTask(Task task) {
+    Task copy = new Task(task.attached, task.submitter, task.permits);
+    copy.hasEnded = true;
+    return copy;
   }
 
   /**
-   * Takes the current request out of its gate's adaptive limit until the result is closed, on any
+   * Declares that this thread only waits for the tasks that it has submitted, until the scope is
+   * closed. At a gate that has reached its maximum, one of them at a time then runs in this
+   * thread's slot.
+   */
+  public static Scope lend() {
+    return lendPermits(CURRENT.get().streamOpenPermits().toList());
+  }
+
+  /** Lends the permits of the submitters that run on this thread, which is about to block. */
+  static Scope lendFromInlineSubmitters() {
+    return lendPermits(
+        Stream.iterate(CURRENT.get().submitter, Objects::nonNull, task -> task.submitter)
+            .filter(task -> !task.hasEnded && task.thread == Thread.currentThread())
+            .flatMap(Task::streamOpenPermits)
+            .toList());
+  }
+
+  private static Scope lendPermits(List<GatePermit> permits) {
+    permits.forEach(permit -> permit.queue.addLendCount(permit, 1));
+    return () -> permits.forEach(permit -> permit.queue.addLendCount(permit, -1));
+  }
+
+  /**
+   * {@linkplain Permit#pause Pauses} this thread's permits until the result is closed, on any
    * thread. Use it only around a wait that something else bounds. It has no effect on a fixed
-   * limit. The request first keeps its worker for as long as it usually runs outside such waits.
+   * limit.
    */
   public static Permit suspend() {
-    return CURRENT.get().attached() instanceof GatePermit permit
-        ? permit.queue.suspendPermit(permit)
-        : UntrackedPermit.GRANTED;
+    Task current = CURRENT.get();
+    List<Permit> permits =
+        Stream.concat(Stream.of(current.attached), current.streamOpenPermits()).toList();
+    permits.forEach(Permit::pause);
+    return new Suspension(permits, new AtomicBoolean());
   }
 
   /**
-   * Takes the current request out of all adaptive limits, from 10 ms after this call (1 s for the
+   * Pauses the permits of this thread and its submitters, from 10 ms after this call (1 s for the
    * attached permit) until {@code result} completes. Use it for work that has a limit of its own,
-   * and may need a gate that the request is in. The request's latency is still measured, since it
-   * may work in the meantime.
+   * and may need a gate that the request is in.
    */
   public static void suspendWhilePending(CompletableFuture<?> result, Scheduler scheduler) {
-    if (result.isDone()) {
-      return;
-    }
-    Holdings current = CURRENT.get();
-    List<GatePermit> permits =
-        streamHolders(current)
-            .flatMap(holder -> holder.permits.stream())
-            .filter(held -> held instanceof GatePermit && !held.isClosed() && !held.queue.isFixed())
-            .map(GatePermit.class::cast)
-            .toList();
-    for (GatePermit permit : permits) {
-      long delayNanos =
-          permit.equals(current.attached())
-              ? ATTACHED_SUSPENSION_DELAY_NANOS
-              : SUSPENSION_DELAY_NANOS;
-      permit.queue.suspendUntilDone(permit, result, delayNanos, scheduler);
+    Task current = CURRENT.get();
+    for (Task task = current; task != null && !result.isDone(); task = task.submitter) {
+      for (GatePermit permit : task.permits) {
+        Timer timer =
+            scheduler.schedule(
+                permit.equals(current.attached)
+                    ? ATTACHED_SUSPENSION_DELAY_NANOS
+                    : SUSPENSION_DELAY_NANOS,
+                () -> {
+                  permit.queue.setSuspended(permit, true);
+                  var unused =
+                      result.whenComplete(
+                          (value, failure) -> permit.queue.setSuspended(permit, false));
+                });
+        var unused = result.whenComplete((value, failure) -> timer.cancel());
+      }
     }
   }
 
-  /** Counts {@code permit} as the current request's until it is released. */
+  /** Resumes its permits at its first release. */
+  private record Suspension(List<Permit> permits, AtomicBoolean isClosed) implements Permit {
+    @Override
+    public @Nullable ShedReason getShedReason() {
+      return null;
+    }
+
+    @Override
+    public boolean isProbe() {
+      return false;
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void discard() {
+      close();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed.getAndSet(true)) {
+        permits.forEach(Permit::resume);
+      }
+    }
+  }
+
+  /** Counts {@code permit} as the current task's until it is released. */
   static void recordPermit(Permit permit) {
-    if (permit instanceof NotifyingPermit wrapper) {
-      recordPermit(wrapper.delegate);
-    } else if (permit instanceof SharedPermit sharedPermit) {
-      sharedPermit.setHolder(CURRENT.get().holder());
+    if (permit instanceof GatePermit gatePermit) {
+      Task current = CURRENT.get();
+      current.permits = Stream.concat(current.streamOpenPermits(), Stream.of(gatePermit)).toList();
     }
   }
 
-  /** Returns the request of the permit that an adapter attached. */
-  static @Nullable AdmissionRequest findRequest() {
-    return CURRENT.get().attached() instanceof GatePermit permit ? permit.request : null;
+  /** Returns the permit that an adapter attached to the current request, or an untracked one. */
+  static Permit getAttached() {
+    return CURRENT.get().attached;
   }
 
   static boolean holdsPermit(GateQueue queue) {
-    return CURRENT.get().holder().permits.stream()
-        .anyMatch(held -> held.queue == queue && !held.isClosed());
+    return CURRENT.get().findPermit(queue) != null;
   }
 
-  /** Returns the tasks that submitted the current one, nearest first. */
-  static List<PermitHolder> getAncestors() {
-    return CURRENT.get().ancestors();
+  /** Returns the task that submitted the current one, or null. */
+  static @Nullable Task getSubmitter() {
+    return CURRENT.get().submitter;
   }
 
-  private static Stream<PermitHolder> streamHolders(Holdings holdings) {
-    return Stream.concat(Stream.of(holdings.holder()), holdings.ancestors().stream());
-  }
-
-  private static Scope startTask(
-      Permit attached, Collection<SharedPermit> permits, List<PermitHolder> ancestors) {
-    Holdings previous = CURRENT.get();
-    PermitHolder holder = new PermitHolder(permits, Thread.currentThread());
-    CURRENT.set(new Holdings(attached, holder, ancestors));
+  private static Scope startTask(Task task) {
+    Task previous = CURRENT.get();
+    CURRENT.set(task);
     return () -> {
-      holder.thread = null;
+      task.hasEnded = true;
       CURRENT.set(previous);
     };
   }

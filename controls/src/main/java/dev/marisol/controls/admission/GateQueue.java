@@ -3,460 +3,628 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.Scheduler;
-import dev.marisol.controls.Timer;
-import dev.marisol.controls.admission.GatePermit.State;
-import java.util.ArrayDeque;
+import dev.marisol.controls.admission.LimitEstimator.Decision;
+import dev.marisol.controls.admission.Sample.Outcome;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a {@link WorkerGate}: it moves requests from waiting to running to released.
- * Thread-safe. Futures are completed outside its lock, since they run callers' code.
+ * Moves the requests of a {@link WorkerGate} from waiting to running to released, within the limit
+ * of a {@link LimitEstimator}. A free slot goes to the highest priority, and among equals to the
+ * route with the fewest running requests. Thread-safe. Futures are completed outside the lock,
+ * since they run callers' code.
  */
 final class GateQueue {
+  /** Further names share the default route. */
+  private static final int MAX_ROUTE_COUNT = 256;
+
   /** The rest of {@code maxWaitingCount} is reserved for critical requests. */
   private static final double ORDINARY_QUEUE_SHARE = 0.8;
 
   /** A queue that drains this fast is a burst, and may exceed {@code maxWaitingCount}. */
   private static final long MAX_BURST_DELAY_NANOS = 50_000_000;
 
-  /** Of the limit for a burst. The rest is for the wait in the kernel, which is not measured. */
-  private static final double SERVER_QUEUE_SHARE = 0.7;
+  /** A waiting request must have this many times the mean latency left. */
+  private static final double LATENCY_MARGIN = 1.15;
 
-  /** A shorter delay of a suspension is not worth a timer. */
-  private static final long MIN_SUSPENSION_DELAY_NANOS = 2_000_000;
-
-  private static final int MEAN_WINDOW_SIZE = 8;
-
-  /** An overload has ended once its routes have not been shed for this long. */
-  private static final long OVERLOAD_END_NANOS = 250_000_000;
+  /** An unproven limit delays requests only while at most this share of the threads is busy. */
+  private static final double MAX_DELAY_THREAD_SHARE = 0.6;
 
   /** Bounds every wait, in case running requests never end. */
   static final long MAX_WAIT_NANOS = 30_000_000_000L;
+
+  /** A request without a deadline is assumed to have at least this many baselines. */
+  private static final int TIMEOUT_BASELINES = 20;
+
+  /** A delayed request checks this many times in its timeout whether it must start. */
+  private static final int DELAY_STEP_COUNT = 16;
+
+  /** While requests wait, the estimator is updated this often, even if nothing else happens. */
+  private static final long UPDATE_PERIOD_NANOS = 10_000_000;
 
   final Scheduler scheduler;
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
   private final QueueDelayLimit delayLimit;
-  private final PartitionTable partitions;
-  private final AdaptiveLimit limit;
-  private final ShedPolicy serverQueuePolicy;
+  private final long defaultTimeoutNanos;
+  private final double healthyShare;
+  private final LimitEstimator estimator;
+  private final ServerGuard serverGuard;
+  private final ColdStart coldStart = new ColdStart();
+  private final PermitLoans loans = new PermitLoans();
   private final CallbackRunner callbacks;
-  private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private final RetryingLock lock = new RetryingLock();
+  private final Map<String, RouteQueue> routes = new LinkedHashMap<>();
+  private final List<RouteLoad> loads = new ArrayList<>();
+  private final Set<RouteQueue> waitingRoutes = new LinkedHashSet<>();
+  private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
 
-  /**
-   * Requests that the queue refused under a provisional limit, in arrival order. The newest takes a
-   * worker that no waiter needs. All start if the limit is refuted, and are shed if it is
-   * confirmed.
-   */
-  private final Deque<GatePermit> deferredPermits = new ArrayDeque<>();
+  /** Tells the waiters that were decided under the lock. */
+  private List<Runnable> notifications = new ArrayList<>();
 
   private long admittedCount;
+  private long lastStartNanos;
+
+  /** The rank of the last waiter that started. */
+  private int lastRank;
+
   private int runningCount;
+  private int waitingCount;
+  private boolean isUpdateScheduled;
 
   GateQueue(
       ConcurrencyLimit bounds,
       int maxWaitingCount,
       QueueDelayLimit delayLimit,
+      double healthyShare,
       Scheduler scheduler) {
+    this.healthyShare = healthyShare;
     this.bounds = bounds;
     this.maxWaitingCount = maxWaitingCount;
     this.delayLimit = delayLimit;
+    this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.scheduler = scheduler;
-    this.partitions =
-        new PartitionTable(
-            bounds,
-            () ->
-                new Partition(
-                    new AdmissionController(delayLimit, scheduler), scheduler.nanoTime()));
-    this.limit = new AdaptiveLimit(bounds, partitions::recordOverload, scheduler.nanoTime());
-    this.serverQueuePolicy = new ShedPolicy(delayLimit, scheduler);
+    long nowNanos = scheduler.nanoTime();
+    this.estimator = bounds.isFixed() ? bounds::max : new AdaptiveLimit(bounds, loads, nowNanos);
+    this.serverGuard = new ServerGuard(delayLimit, routes.values(), nowNanos);
     this.callbacks = new CallbackRunner(scheduler);
   }
 
-  CompletableFuture<Permit> submitRequest(AdmissionRequest request) {
-    return lock.callLocked(() -> decideRequest(request));
-  }
-
   /**
-   * Lifts a limit that holds back what may be long polls, if it was found without them and no other
-   * route needs it any more. They would keep it in use, and so from expiring.
+   * Returns a started permit or a refusal. If the request must wait, it returns a waiting permit
+   * with a {@link GatePermit#decision}, or null if {@code mayWait} is false.
    */
-  private void suspendUnrelatedLimit(Partition partition) {
-    updateState(
-        () -> {
-          if (isLimitUnrelated(partition, scheduler.nanoTime())) {
-            limit.suspendLimit();
-          }
+  @Nullable Permit submitRequest(
+      AdmissionRequest request, CurrentPermit.@Nullable Task submitter, boolean mayWait) {
+    lock.lock();
+    try {
+      long nowNanos = scheduler.nanoTime();
+      updateQueue(nowNanos);
+      GatePermit permit =
+          new GatePermit(this, findRoute(request, nowNanos), request, submitter, nowNanos);
+      coldStart.recordArrival(request, runningCount, nowNanos);
+      Decision decision = decideStart(permit, nowNanos);
+      ShedReason reason = findShedReason(permit, decision, nowNanos);
+      if (reason != null) {
+        return recordShed(reason);
+      }
+      if (decision == Decision.DELAY && request.busyThreadShare() > MAX_DELAY_THREAD_SHARE) {
+        endDelays(nowNanos);
+        decision = Decision.START;
+      } else if (decision == Decision.DELAY && mustStart(permit, nowNanos)) {
+        decision = Decision.START;
+      }
+      if (decision == Decision.START || permit.lender != null) {
+        startPermit(permit, nowNanos);
+        admittedCount += permit.lender == null ? 1 : 0;
+      } else if (mayWait) {
+        addWaiter(permit, decision);
+      } else {
+        return null;
+      }
+      return permit;
+    } finally {
+      unlockAndNotify();
+    }
+  }
+
+  /** Starts the request at once, and counts it as shed if enforcement would probably shed it. */
+  Permit observeRequest(AdmissionRequest request) {
+    lock.lock();
+    try {
+      long nowNanos = scheduler.nanoTime();
+      updateQueue(nowNanos);
+      RouteQueue route = findRoute(request, nowNanos);
+      RequestContext context = request.context();
+      double waitNanos = route.shedEstimate.predictWaitNanos(request, nowNanos);
+      if (context.deadline().getRemainingNanos() <= -request.serverQueueNanos()) {
+        shedCounts.merge(ShedReason.DEADLINE_EXPIRED, 1L, Long::sum);
+      } else if (waitNanos
+          > Math.max(
+              (double) MAX_BURST_DELAY_NANOS,
+              ORDINARY_QUEUE_SHARE * maxWaitingCount * route.shedEstimate.getIntervalNanos())) {
+        route.budget.recordShed(nowNanos);
+        shedCounts.merge(ShedReason.QUEUE_FULL, 1L, Long::sum);
+      } else if (route.budget.tryAdmit(
+          waitNanos,
+          route.shedEstimate.getIntervalNanos(),
+          route.latencyNanos,
+          context.priority(),
+          request.getDeadlineOnArrival(),
+          nowNanos)) {
+        route.shedEstimate.recordAdmission(request, route, runningCount, bounds.max());
+        admittedCount++;
+      } else {
+        shedCounts.merge(ShedReason.QUEUE_DELAY, 1L, Long::sum);
+      }
+      GatePermit permit = new GatePermit(this, route, request, null, nowNanos);
+      startPermit(permit, nowNanos);
+      return permit;
+    } finally {
+      unlockAndNotify();
+    }
+  }
+
+  private RouteQueue findRoute(AdmissionRequest request, long nowNanos) {
+    RouteQueue known = routes.get(request.partition());
+    if (known != null) {
+      return known;
+    }
+    return routes.computeIfAbsent(
+        routes.size() < MAX_ROUTE_COUNT ? request.partition() : AdmissionRequest.DEFAULT_PARTITION,
+        name -> {
+          RouteQueue route = new RouteQueue(delayLimit, healthyShare, nowNanos);
+          loads.add(route.load);
+          return route;
         });
   }
 
-  private boolean isLimitUnrelated(Partition partition, long nowNanos) {
-    return limit.isLowered()
-        && partition.wasAbsentFromOverload
-        && partition.startsLongWaits(nowNanos)
-        && !partitions.hasShedOtherRoute(partition, nowNanos - OVERLOAD_END_NANOS);
+  private Decision decideStart(GatePermit permit, long nowNanos) {
+    // No route may take the last tenth of a fixed limit from the others.
+    int reservedCount =
+        bounds.isFixed() && bounds.max() > 1 && routes.size() > 1
+            ? Math.max(1, bounds.max() / 10)
+            : 0;
+    if (getSlotCount() >= bounds.max()
+        || (reservedCount > 0 && permit.route.load.runningCount >= bounds.max() - reservedCount)) {
+      return Decision.QUEUE;
+    }
+    Decision decision =
+        estimator.decideStart(
+            permit.route.load, permit.getContext().priority(), getTimeoutNanos(permit));
+    if (decision != Decision.START && isCheapBesideWaiters(permit, nowNanos)) {
+      return Decision.START;
+    }
+    return decision != Decision.QUEUE
+            && !bounds.isFixed()
+            && coldStart.isHolding(runningCount, nowNanos)
+        ? Decision.HOLD
+        : decision;
   }
 
-  /** Like {@link #submitRequest}, but refuses the request only once its wait has expired. */
-  CompletableFuture<Permit> enqueueRequest(AdmissionRequest request) {
-    return lock.callLocked(
-        () -> {
-          Partition partition = partitions.getPartition(request.partition());
-          Permit granted =
-              partition.controller.grantPermit(request.context().priority(), /* isProbe= */ false);
-          return startOrEnqueue(
-              new GatePermit(this, partition, granted, request, scheduler.nanoTime()));
-        });
+  private @Nullable ShedReason findShedReason(GatePermit permit, Decision decision, long nowNanos) {
+    Priority priority = permit.getContext().priority();
+    Deadline deadline = permit.getContext().deadline();
+    if (deadline.isExpired()) {
+      return ShedReason.DEADLINE_EXPIRED;
+    }
+    RouteQueue route = permit.route;
+    if (permit.submitter != null
+        && (loans.tryBorrow(permit, canExceedLimit(), /* isStalled= */ false)
+            || (decision != Decision.START && loans.isFirstTask(permit)))) {
+      return null; // Its submitter has been admitted, and may wait for it.
+    }
+    ShedReason serverReason = serverGuard.findShedReason(permit.request, route, decision, nowNanos);
+    if (serverReason == ShedReason.QUEUE_FULL) {
+      estimator.recordFullServer(route.load);
+    }
+    if (serverReason != null || decision != Decision.QUEUE) {
+      return serverReason;
+    }
+    double waitNanos = route.predictWaitNanos(permit.rank, nowNanos);
+    double queueShare = priority.isCritical() ? 1 : ORDINARY_QUEUE_SHARE;
+    if (waitingCount >= queueShare * maxWaitingCount
+        && (route.latencyNanos == 0 || waitNanos > MAX_BURST_DELAY_NANOS)) {
+      route.budget.recordShed(nowNanos);
+      return ShedReason.QUEUE_FULL;
+    }
+    if (route.getWaitingCount() == 0 && route.load.runningCount == 0) {
+      return null; // The route gets the next free slot, and nothing else would measure it again.
+    }
+    if (!route.budget.tryAdmit(
+        waitNanos,
+        route.getStartIntervalNanos(),
+        route.latencyNanos,
+        priority,
+        deadline,
+        nowNanos)) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    return waitNanos + LATENCY_MARGIN * route.latencyNanos > deadline.getRemainingNanos()
+        ? ShedReason.DEADLINE_UNREACHABLE
+        : null;
   }
 
-  /** No caller has the returned future yet, so completing it under the lock runs no callback. */
-  private CompletableFuture<Permit> decideRequest(AdmissionRequest request) {
-    long nowNanos = scheduler.nanoTime();
-    RequestContext context = request.context();
-    Partition partition = partitions.getPartition(request.partition());
-    partition.setPriority(context.priority());
-    AdmissionRequest serverRequest = findServerRequest(request);
-    partition.recordServerLoad(serverRequest.busyThreadShare());
-    // A thread pool bounds a cold server already, and waiters would use up its threads.
-    if (serverRequest.busyThreadShare() == 0
-        && limit.tryBeginSlowStart(
-            request.serverQueueNanos(), partitions.getWorkerCount(), nowNanos)) {
-      scheduler.schedule(SlowStart.DURATION_NANOS, this::endSlowStart);
-    }
-    if (!isServerQueueShort(request)) {
-      return refuseRequest(ShedReason.QUEUE_DELAY);
-    }
-    if (serverRequest.isServerFull()
-        && isBlockingServer(partition, context, serverRequest, nowNanos)) {
-      long serviceNanos = partition.controller.getServiceTimeNanos();
-      if (serviceNanos > 0
-          && serviceNanos < delayLimit.defaultTimeout().toNanos() / 2
-          && partition.mayBeContended(nowNanos)
-          && partitions.getWorkerCount() > partitions.getHungCount()) {
-        limit.recordFullServer(partition, partitions.getWorkerCount(), nowNanos);
-      }
-      return refuseRequest(ShedReason.QUEUE_FULL);
-    }
-    if (partition.slowdownDetector.isStalled(context.deadline().getTimeoutNanos(), nowNanos)) {
-      return refuseRequest(ShedReason.DEADLINE_UNREACHABLE);
-    }
-    if (!limit.isProvisional()
-        && partitions.displacesHigherPriority(partition, context, nowNanos)) {
-      return refuseRequest(ShedReason.QUEUE_DELAY);
-    }
-    boolean canStart = canStart(partition);
-    if (!canStart) {
-      partition.limitedNanos = nowNanos;
-      if (isLimitUnrelated(partition, nowNanos)) {
-        // The waiters that this starts must be told outside the lock.
-        scheduler.schedule(0, () -> suspendUnrelatedLimit(partition));
-      }
-      if (!bounds.isFixed()
-          && partitions.isBelowMaximum()
-          && partition.isProbeDue(nowNanos)
-          && !context.deadline().isExpired()) {
-        // The controller would take a probe's start for the end of the stall.
-        GatePermit probe =
-            new GatePermit(this, partition, UntrackedPermit.GRANTED, request, nowNanos);
-        startPermit(probe);
-        return CompletableFuture.completedFuture(probe);
-      }
-      if (partitions.getWorkerCount() > partition.runningPermits.size()) {
-        partition.controller.shareWorkers();
-      }
-      if (isQueueFull(partition, context.priority())) {
-        partition.controller.recordFullQueue(context.priority(), context.deadline());
-        return deferOrRefuse(request, partition, ShedReason.QUEUE_FULL);
-      }
-    }
-    Permit controllerPermit =
-        canStart && !context.deadline().isExpired()
-            ? partition.controller.grantPermit(context.priority(), /* isProbe= */ false)
-            : partition.controller.acquire(context, Long.MAX_VALUE);
-    ShedReason reason = controllerPermit.getShedReason();
-    if (reason != null) {
-      return deferOrRefuse(request, partition, reason);
-    }
-    return startOrEnqueue(new GatePermit(this, partition, controllerPermit, request, nowNanos));
+  private Permit recordShed(ShedReason reason) {
+    shedCounts.merge(reason, 1L, Long::sum);
+    return new UntrackedPermit(reason);
   }
 
-  private boolean canStart(Partition partition) {
-    return partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
+  private int getSlotCount() {
+    return runningCount - loans.getLoanCount();
   }
 
-  private CompletableFuture<Permit> startOrEnqueue(GatePermit permit) {
-    if (canStart(permit.partition)) {
-      startPermit(permit);
-      permit.decision.complete(permit);
-    } else {
-      partitions.addWaiter(permit);
-      startWait(permit);
-    }
-    return permit.decision;
+  private boolean canExceedLimit() {
+    return !bounds.isFixed() && runningCount < bounds.max();
   }
 
-  private CompletableFuture<Permit> deferOrRefuse(
-      AdmissionRequest request, Partition partition, ShedReason reason) {
-    partition.shedNanos = scheduler.nanoTime();
-    int requestCount =
-        partitions.getWorkerCount() + partitions.getWaitingCount() + deferredPermits.size();
-    if (!limit.isProvisional()
-        || requestCount >= limit.getFallbackLimit()
-        || findServerRequest(request).isServerFull()
-        || request.context().deadline().isExpired()) {
-      return refuseRequest(reason);
-    }
-    GatePermit permit =
-        new GatePermit(this, partition, new UntrackedPermit(reason), request, scheduler.nanoTime());
-    deferredPermits.add(permit);
-    startWait(permit);
-    return permit.decision;
+  private void startPermit(GatePermit permit, long nowNanos) {
+    RouteLoad load = permit.route.load;
+    boolean hasDeadline = permit.getContext().deadline().getTimeoutNanos() != Deadline.NEVER;
+    Sample sample = new Sample(load, nowNanos, getTimeoutNanos(permit), hasDeadline);
+    permit.sample = sample;
+    load.runningCount++;
+    load.lastStartNanos = nowNanos;
+    runningCount++;
+    lastStartNanos = permit.lender == null ? nowNanos : lastStartNanos;
+    estimator.recordStart(sample);
   }
 
-  /** An inner gate takes the state of the server from the request that an adapter admitted. */
-  private static AdmissionRequest findServerRequest(AdmissionRequest request) {
-    return request.busyThreadShare() > 0
-        ? request
-        : Objects.requireNonNullElse(CurrentPermit.findRequest(), request);
+  private long getTimeoutNanos(GatePermit permit) {
+    long timeoutNanos = permit.getContext().deadline().getTimeoutNanos();
+    return timeoutNanos != Deadline.NEVER
+        ? timeoutNanos
+        : Math.max(
+            defaultTimeoutNanos, (long) (TIMEOUT_BASELINES * permit.route.load.baselineNanos));
   }
 
-  void releasePermit(GatePermit permit, boolean isMeasured) {
+  void releasePermit(GatePermit permit, Outcome outcome) {
     updateState(
-        () -> {
-          if (permit.state != State.RUNNING) {
+        nowNanos -> {
+          Sample sample = permit.sample;
+          if (sample == null || permit.isReleased) {
             return;
           }
-          permit.state = State.RELEASED;
-          partitions.setRunning(permit, false);
-          partitions.setHung(permit, false);
-          runningCount--;
-          permit.partition.openCount--;
-          LatencySample sample = Objects.requireNonNull(permit.sample);
-          sample.isIgnored |= !isMeasured;
-          boolean wasPending = sample.isPending;
-          permit.partition.slowdownDetector.recordEnd(sample);
-          if (isMeasured) {
-            recordCompletion(permit, sample, wasPending);
-          } else {
-            permit.controllerPermit.discard();
+          permit.isReleased = true;
+          GatePermit outer = permit.pausedPermit;
+          if (outer != null) {
+            notifications.add(() -> outer.queue.setSuspended(outer, false));
           }
+          permit.route.load.runningCount--;
+          runningCount--;
+          loans.endLoans(permit);
+          coldStart.recordEnd();
+          if (sample.outcome == Outcome.PENDING) {
+            sample.measureActiveTime(nowNanos);
+          }
+          if (outcome == Outcome.SUCCESS) {
+            permit.route.shedEstimate.recordSuccess(nowNanos);
+            if (sample.outcome == Outcome.PENDING && !sample.isOverdue && !sample.isHung) {
+              permit.route.recordLatency(sample.activeNanos);
+            }
+          }
+          estimator.recordEnd(sample, outcome, nowNanos);
         });
   }
 
-  private void recordCompletion(GatePermit permit, LatencySample sample, boolean wasPending) {
-    Partition partition = permit.partition;
-    long nowNanos = scheduler.nanoTime();
-    long elapsedNanos = nowNanos - sample.startNanos;
-    sample.latencyNanos = sample.getAgeNanos(nowNanos);
-    partition.previousServiceNanos = partition.controller.getServiceTimeNanos();
-    if (partition.recordCompletion(elapsedNanos, limit.isProvisional(), nowNanos)) {
-      sample.isIgnored = partition.isMixed();
-      permit.controllerPermit.discard();
-    } else {
-      permit.controllerPermit.close();
-    }
-    partition.peakLatency.addSample(elapsedNanos, nowNanos);
-    if (sample.hasPaused) {
-      partition.unsuspendedNanos +=
-          (sample.latencyNanos - partition.unsuspendedNanos) / MEAN_WINDOW_SIZE;
-    }
-    releaseHungWorkers(sample, nowNanos);
-    if (wasPending && !sample.isIgnored && !bounds.isFixed()) {
-      double pendingShare =
-          (double) partition.slowdownDetector.getPendingCount() / Math.max(1, partition.openCount);
-      limit.recordContention(
-          partition.lateQueueDetector.recordCompletion(sample, pendingShare, nowNanos), nowNanos);
-    }
-    limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
-  }
-
-  /**
-   * Takes out of an adaptive limit the requests that were long overdue when {@code completed}
-   * started. It has overtaken them, so they are in no queue that the limit could shorten.
-   */
-  private void releaseHungWorkers(LatencySample completed, long nowNanos) {
-    Partition partition = completed.partition;
-    while (!bounds.isFixed() && !partition.runningPermits.isEmpty()) {
-      GatePermit oldest = partition.runningPermits.iterator().next();
-      long leadNanos = completed.startNanos - Objects.requireNonNull(oldest.sample).startNanos;
-      if (!partition.exceedsHangTimeout(leadNanos, nowNanos)) {
-        return;
-      }
-      partitions.setRunning(oldest, false);
-      partitions.setHung(oldest, true);
-      oldest.controllerPermit.discard();
-    }
+  /** Adds {@code change}, 1 or -1, to the open scopes in which {@code permit} is lent. */
+  void addLendCount(GatePermit permit, int change) {
+    updateState(nowNanos -> permit.lendCount += change);
   }
 
   void markAsynchronous(GatePermit permit) {
-    lock.callLocked(() -> Objects.requireNonNull(permit.sample).isAsynchronous = true);
+    updateState(nowNanos -> Objects.requireNonNull(permit.sample).mayBeLongPoll = true);
   }
 
-  /** Returns the routes that may be long polls. */
-  List<String> findLongWaitRoutes() {
-    return lock.callLocked(() -> partitions.findLongWaitRoutes(scheduler.nanoTime()));
-  }
-
-  /** Returns whether a limit is known, or a route not in {@code excludedRoutes} is delayed. */
-  boolean mayBeOverloaded(Set<String> excludedRoutes) {
-    return lock.callLocked(
-        () ->
-            limit.getLimit() < bounds.initial()
-                || partitions.hasDelayedRoute(excludedRoutes, scheduler.nanoTime()));
-  }
-
-  /** Frees the workers of up to {@code maxCount} of the oldest requests of {@code route}. */
-  void suspendRequests(String route, int maxCount) {
+  /** Pauses or resumes {@code permit}, and frees or retakes its slot at once. */
+  void setSuspended(GatePermit permit, boolean isSuspended) {
+    Sample sample = Objects.requireNonNull(permit.sample);
     updateState(
-        () -> {
-          for (GatePermit permit :
-              partitions.getPartition(route).runningPermits.stream().limit(maxCount).toList()) {
-            Objects.requireNonNull(permit.sample).isIgnored = true;
-            permit.controllerPermit.discard();
-            permit.suspensionCount++;
-            partitions.setRunning(permit, false);
+        nowNanos -> {
+          if (isSuspended) {
+            sample.beginPause(nowNanos);
+          } else {
+            sample.endPause(nowNanos);
           }
+          estimator.setCounted(sample, !isSuspended && sample.outcome == Outcome.PENDING);
         });
   }
 
-  /** Returns how many requests of {@code route} have started and not ended. */
-  int getOpenCount(String route) {
-    return lock.callLocked(() -> partitions.getPartition(route).openCount);
-  }
-
-  /** Returns how many of those are suspended. */
-  int getSuspendedCount(String route) {
-    return lock.callLocked(
-        () -> {
-          Partition partition = partitions.getPartition(route);
-          return partition.openCount
-              - partition.runningPermits.size()
-              - partition.hungPermits.size();
-        });
-  }
-
-  /** Returns whether {@code route} has been measured, and its requests do not wait long. */
-  boolean isFastRoute(String route) {
-    return lock.callLocked(
-        () -> {
-          Partition partition = partitions.getPartition(route);
-          long serviceNanos = partition.controller.getServiceTimeNanos();
-          return serviceNanos > 0
-              && serviceNanos < Partition.LONG_WAIT_NANOS
-              && !partition.hasLongWaits(scheduler.nanoTime());
-        });
-  }
-
-  /** Returns the time since a request of {@code route} last started, or since its first arrived. */
-  long getNanosSinceStart(String route) {
-    return lock.callLocked(
-        () -> scheduler.nanoTime() - partitions.getPartition(route).lastStartNanos);
-  }
-
-  /** Returns the mean service time of the route, or 0 if that may be a wait for an event. */
-  long getWorkNanos(GatePermit permit) {
-    return lock.callLocked(
-        () ->
-            Objects.requireNonNull(permit.sample).isAsynchronous
-                ? 0
-                : permit.partition.controller.getServiceTimeNanos());
-  }
-
-  /**
-   * Excludes the time until the result is closed from the latency of {@code permit}, and frees its
-   * worker. That is delayed by the time that such requests run outside their suspensions. Otherwise
-   * one worker would admit the whole queue, which then runs at once.
-   */
-  Permit suspendPermit(GatePermit permit) {
-    LatencySample sample = Objects.requireNonNull(permit.sample);
-    long delayNanos =
-        lock.callLocked(
-            () -> {
-              if (!canSuspend(permit)) {
-                return -1L;
-              }
-              sample.startPause(scheduler.nanoTime());
-              return permit.partition.unsuspendedNanos;
-            });
-    if (delayNanos < 0) {
-      return UntrackedPermit.GRANTED;
-    }
-    CompletableFuture<Boolean> end = new CompletableFuture<>();
-    suspendUntilDone(permit, end, delayNanos, scheduler);
-    return new NotifyingPermit(
-        UntrackedPermit.GRANTED,
-        () -> {
-          updateState(() -> sample.endPause(scheduler.nanoTime()));
-          end.complete(true);
-        });
-  }
-
-  /** Frees the worker of {@code permit} from {@code delayNanos} on until {@code end} completes. */
-  void suspendUntilDone(
-      GatePermit permit, CompletableFuture<?> end, long delayNanos, Scheduler timers) {
-    Runnable suspension =
-        () -> {
-          addSuspensions(permit, 1);
-          var unused = end.whenComplete((value, failure) -> addSuspensions(permit, -1));
-        };
-    if (delayNanos < MIN_SUSPENSION_DELAY_NANOS) {
-      suspension.run();
+  private void addWaiter(GatePermit permit, Decision decision) {
+    permit.isWaiting = true;
+    permit.route.addWaiter(permit);
+    loans.addWaiter(permit);
+    waitingRoutes.add(permit.route);
+    waitingCount++;
+    permit.decision = new RequestFuture<>();
+    var unused = permit.decision.exceptionally(cancellation -> cancelWaiter(permit));
+    if (decision == Decision.DELAY) {
+      scheduleDelayStep(permit, getSpareNanos(permit, permit.arrivalNanos));
     } else {
-      Timer timer = timers.schedule(delayNanos, suspension);
-      var unused = end.whenComplete((value, failure) -> timer.cancel());
+      scheduleExpiry(permit, permit.arrivalNanos);
+    }
+    scheduleUpdate();
+  }
+
+  /** Returns how much longer a request can be delayed if the service is healthy. */
+  private long getSpareNanos(GatePermit permit, long nowNanos) {
+    long timeoutNanos = getTimeoutNanos(permit);
+    long remainingNanos =
+        Math.min(
+            timeoutNanos - (nowNanos - permit.arrivalNanos),
+            permit.getContext().deadline().getRemainingNanos());
+    return Math.min(
+        MAX_WAIT_NANOS - (nowNanos - permit.arrivalNanos),
+        (long) (remainingNanos - estimator.getReservedNanos(permit.route.load, timeoutNanos)));
+  }
+
+  /** Returns whether a delay would make the request late, and it has a chance without one. */
+  private boolean mustStart(GatePermit permit, long nowNanos) {
+    return getSpareNanos(permit, nowNanos) <= 0
+        && permit.route.getWaitingCount() == 0
+        && permit.getContext().deadline().getRemainingNanos()
+            > permit.route.load.baselineNanos / 100;
+  }
+
+  /** The spare time shrinks as running requests age, so it is computed again after each step. */
+  private void scheduleDelayStep(GatePermit permit, long spareNanos) {
+    long stepNanos = Math.max(1, Math.min(spareNanos, getTimeoutNanos(permit) / DELAY_STEP_COUNT));
+    permit.timer =
+        scheduler.schedule(
+            stepNanos, () -> updateState(nowNanos -> endDelayStep(permit, nowNanos)));
+  }
+
+  private void endDelayStep(GatePermit permit, long nowNanos) {
+    if (!permit.isWaiting) {
+      return;
+    }
+    Decision decision = decideStart(permit, nowNanos);
+    long spareNanos = getSpareNanos(permit, nowNanos);
+    if (permit.getContext().deadline().isExpired()) {
+      shedWaiter(permit, ShedReason.DEADLINE_EXPIRED);
+    } else if (decision == Decision.QUEUE || decision == Decision.HOLD) {
+      scheduleExpiry(permit, nowNanos);
+    } else if (decision == Decision.DELAY && spareNanos > 0) {
+      scheduleDelayStep(permit, spareNanos);
+    } else {
+      startWaiter(permit, nowNanos);
     }
   }
 
-  private boolean canSuspend(GatePermit permit) {
-    return permit.state == State.RUNNING
-        && !bounds.isFixed()
-        && !permit.partition.hungPermits.contains(permit);
+  /** Delayed requests hold threads, so they start before a healthy service runs out of those. */
+  private void endDelays(long nowNanos) {
+    for (RouteQueue route : List.copyOf(waitingRoutes)) {
+      while (route.getWaitingCount() > 0
+          && decideStart(route.getLowestWaiter(), nowNanos) == Decision.DELAY) {
+        startWaiter(route.getLowestWaiter(), nowNanos);
+      }
+    }
   }
 
-  /** Includes suspended and hung requests. */
-  int getRunningCount() {
-    return lock.callLocked(() -> runningCount);
+  private void scheduleExpiry(GatePermit permit, long nowNanos) {
+    long delayNanos =
+        Math.min(
+            MAX_WAIT_NANOS - (nowNanos - permit.arrivalNanos),
+            permit.getContext().deadline().getRemainingNanos());
+    permit.timer =
+        scheduler.schedule(
+            delayNanos, () -> updateState(laterNanos -> endWait(permit, laterNanos)));
   }
 
-  /**
-   * Adds {@code count}, 1 or -1, to the suspensions of {@code permit}. It takes its worker back
-   * without waiting, which a fixed limit does not allow.
-   */
-  private void addSuspensions(GatePermit permit, int count) {
-    updateState(
+  /** An unproven limit sheds only a request whose deadline has passed. */
+  private void endWait(GatePermit permit, long nowNanos) {
+    if (permit.getContext().deadline().isExpired()) {
+      shedWaiter(permit, ShedReason.DEADLINE_EXPIRED);
+    } else if (permit.isWaiting && decideStart(permit, nowNanos) != Decision.QUEUE) {
+      startWaiter(permit, nowNanos);
+    } else {
+      shedWaiter(permit, ShedReason.QUEUE_DELAY);
+    }
+  }
+
+  private void scheduleUpdate() {
+    if (!isUpdateScheduled && waitingCount > 0 && (!bounds.isFixed() || loans.hasWaiters())) {
+      isUpdateScheduled = true;
+      scheduler.schedule(
+          Math.max(UPDATE_PERIOD_NANOS, estimator.getUpdateIntervalNanos()),
+          () ->
+              updateState(
+                  nowNanos -> {
+                    isUpdateScheduled = false;
+                    scheduleUpdate();
+                  }));
+    }
+  }
+
+  private Permit cancelWaiter(GatePermit permit) {
+    updateState(nowNanos -> removeWaiter(permit));
+    return permit;
+  }
+
+  /** Returns whether {@code permit} was still waiting. */
+  private boolean removeWaiter(GatePermit permit) {
+    if (!permit.isWaiting) {
+      return false;
+    }
+    permit.isWaiting = false;
+    permit.route.removeWaiter(permit);
+    loans.removeWaiter(permit);
+    if (permit.route.getWaitingCount() == 0) {
+      waitingRoutes.remove(permit.route);
+    }
+    waitingCount--;
+    Objects.requireNonNull(permit.timer).cancel();
+    return true;
+  }
+
+  private void shedWaiter(GatePermit permit, ShedReason reason) {
+    if (removeWaiter(permit)) {
+      Permit refusal = recordShed(reason);
+      notifications.add(() -> Objects.requireNonNull(permit.decision).complete(refusal));
+    }
+  }
+
+  private void startWaiter(GatePermit permit, long nowNanos) {
+    removeWaiter(permit);
+    lastRank = permit.rank;
+    startPermit(permit, nowNanos);
+    admittedCount += permit.lender == null ? 1 : 0;
+    notifications.add(
         () -> {
-          if (canSuspend(permit)) {
-            permit.suspensionCount += count;
-            partitions.setRunning(permit, permit.suspensionCount == 0);
+          if (!Objects.requireNonNull(permit.decision).complete(permit)) {
+            permit.discard(); // The caller cancelled after the start.
           }
         });
   }
 
-  boolean isFixed() {
-    return bounds.isFixed();
+  /**
+   * Updates the limit, sheds the waiters that it leaves no time, and starts those that it admits.
+   */
+  private void updateQueue(long nowNanos) {
+    estimator.updateLimit(nowNanos);
+    while (waitingCount > 0) {
+      GatePermit next = findNextWaiter(nowNanos);
+      if (next == null) {
+        return;
+      }
+      if (next.getContext().deadline().isExpired()) {
+        shedWaiter(next, ShedReason.DEADLINE_EXPIRED);
+        loans.endLoans(next);
+      } else {
+        startWaiter(next, nowNanos);
+      }
+    }
   }
 
-  int getMaxLimit() {
-    return bounds.max();
+  private @Nullable GatePermit findNextWaiter(long nowNanos) {
+    GatePermit best = null;
+    for (RouteQueue route : List.copyOf(waitingRoutes)) {
+      shedHopelessWaiters(route, nowNanos);
+      GatePermit candidate = route.getWaitingCount() == 0 ? null : route.getNextWaiter(nowNanos);
+      if (candidate != null
+          && (best == null || precedes(candidate, best, nowNanos))
+          && decideStart(candidate, nowNanos) == Decision.START) {
+        best = candidate;
+      }
+    }
+    return best != null ? best : loans.findBorrower(canExceedLimit(), lastStartNanos, nowNanos);
+  }
+
+  /**
+   * Sheds the waiters of a proven limit that cannot finish in time, have been overtaken for too
+   * long, or joined a queue beyond its bound while the limit was unproven.
+   */
+  private void shedHopelessWaiters(RouteQueue route, long nowNanos) {
+    while (route.getWaitingCount() > 0) {
+      GatePermit lowest = route.getLowestWaiter();
+      RequestContext context = lowest.getContext();
+      long waitNanos = nowNanos - lowest.arrivalNanos;
+      double neededNanos =
+          Math.max(
+              Math.min(LATENCY_MARGIN * route.latencyNanos, 4.0 * waitNanos),
+              (double) route.load.getStallNanos(nowNanos));
+      ShedReason reason =
+          context.deadline().getRemainingNanos() < neededNanos
+              ? ShedReason.DEADLINE_UNREACHABLE
+              : lowest.rank < lastRank
+                      && waitNanos
+                          > delayLimit.getMaxWaitNanos(context.priority(), context.deadline())
+                  ? ShedReason.QUEUE_DELAY
+                  : waitingCount > maxWaitingCount
+                          && route.getWaitingCount() * route.getStartIntervalNanos()
+                              > 2 * MAX_BURST_DELAY_NANOS
+                      ? ShedReason.QUEUE_FULL
+                      : null;
+      if (reason == null || lowest.submitter != null || !isProven(lowest)) {
+        return;
+      }
+      shedWaiter(lowest, reason);
+    }
+  }
+
+  private boolean isProven(GatePermit permit) {
+    RouteLoad load = permit.route.load;
+    return getSlotCount() >= bounds.max()
+        || load.breaker.isOpen()
+        || (load.group != null && load.group.isProven());
+  }
+
+  private static boolean precedes(GatePermit first, GatePermit second, long nowNanos) {
+    boolean isFirstCheap = isCheapBeside(first, second.route, nowNanos);
+    if (isFirstCheap != isCheapBeside(second, first.route, nowNanos)) {
+      return isFirstCheap;
+    }
+    if (first.rank != second.rank) {
+      return first.rank > second.rank;
+    }
+    return first.route.load.runningCount != second.route.load.runningCount
+        ? first.route.load.runningCount < second.route.load.runningCount
+        : first.arrivalNanos - second.arrivalNanos < 0;
+  }
+
+  /** Returns whether {@code permit} may take one slot before {@code other}, whatever its rank. */
+  private static boolean isCheapBeside(GatePermit permit, RouteQueue other, long nowNanos) {
+    return permit.rank != Priority.BACKGROUND.level()
+        && permit.route.load.runningCount == 0
+        && RouteGroup.CHEAP_RATIO * permit.route.getRecentLatencyNanos(nowNanos)
+            <= Math.max(other.latencyNanos, (double) other.load.getStallNanos(nowNanos));
+  }
+
+  /** Such a request may exceed an adaptive limit, so that it does not wait for a slow one's end. */
+  private boolean isCheapBesideWaiters(GatePermit permit, long nowNanos) {
+    for (RouteQueue other : waitingRoutes) {
+      if (other != permit.route) {
+        return other.load.runningCount >= 2 * waitingRoutes.size()
+            && isCheapBeside(permit, other, nowNanos);
+      }
+    }
+    return false;
+  }
+
+  /** Runs {@code change} under the lock with the current time, and then fills the free slots. */
+  private void updateState(LongConsumer change) {
+    lock.lock();
+    try {
+      long nowNanos = scheduler.nanoTime();
+      change.accept(nowNanos);
+      updateQueue(nowNanos);
+    } finally {
+      unlockAndNotify();
+    }
+  }
+
+  private void unlockAndNotify() {
+    if (notifications.isEmpty()) {
+      lock.unlock();
+      return;
+    }
+    List<Runnable> pending = notifications;
+    notifications = new ArrayList<>();
+    lock.unlock();
+    pending.forEach(callbacks::runCallback);
   }
 
   int getLimit() {
-    return lock.callLocked(limit::getLimit);
+    return lock.callLocked(estimator::getLimit);
   }
 
-  int getDeferredCount() {
-    return lock.callLocked(deferredPermits::size);
+  int getRunningCount() {
+    return lock.callLocked(this::getSlotCount);
+  }
+
+  int getWaitingCount() {
+    return lock.callLocked(() -> waitingCount);
   }
 
   long getAdmittedCount() {
@@ -467,188 +635,18 @@ final class GateQueue {
     return lock.callLocked(() -> shedCounts.getOrDefault(reason, 0L));
   }
 
-  List<AdmissionController> getControllers() {
-    return lock.callLocked(partitions::getControllers);
+  /** Returns the highest value of {@code getter} over the routes, or 0 without a route. */
+  long findMaxNanos(ToDoubleFunction<RouteQueue> getter) {
+    return lock.callLocked(
+        () -> (long) routes.values().stream().mapToDouble(getter).max().orElse(0));
   }
 
-  /** Refusals are fast, so they drain the server's queue, which the gate cannot bound. */
-  private boolean isServerQueueShort(AdmissionRequest request) {
-    RequestContext context = request.context();
-    long timeoutNanos = context.deadline().getTimeoutNanos();
-    if (request.serverQueueNanos() == 0 || timeoutNanos == 0) {
-      return true;
-    }
-    Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, timeoutNanos);
-    return serverQueuePolicy.tryAdmit(
-        context.priority(),
-        deadlineOnArrival,
-        (double) request.serverQueueNanos(),
-        SERVER_QUEUE_SHARE * delayLimit.getMaxWaitNanos(context.priority(), deadlineOnArrival),
-        0,
-        /* isChanging= */ false);
-  }
-
-  /**
-   * The server's last tenth of threads is kept from a route that holds many of them for unusually
-   * long. A route that is always slow may use them all, until requests wait for a thread.
-   */
-  private boolean isBlockingServer(
-      Partition partition, RequestContext context, AdmissionRequest serverRequest, long nowNanos) {
-    long ageNanos = partition.getOldestAgeNanos(nowNanos);
-    boolean hasThreadQueue =
-        serverRequest.isServerExhausted()
-            && serverRequest.serverQueueNanos() > delayLimit.promptShedTime().toNanos();
-    return ageNanos
-            > delayLimit.getLimitNanos(
-                context.priority(), context.deadline(), Double.POSITIVE_INFINITY)
-        && (hasThreadQueue || ageNanos > partition.getOverdueAgeNanos(nowNanos))
-        && partitions.isAmongLargest(partition);
-  }
-
-  private boolean isQueueFull(Partition partition, Priority priority) {
-    double share = priority.isCritical() ? 1 : ORDINARY_QUEUE_SHARE;
-    return partitions.getWaitingCount() >= share * maxWaitingCount
-        && (partition.controller.getServiceTimeNanos() == 0
-            || partition.controller.getQueueDelayNanos() > MAX_BURST_DELAY_NANOS);
-  }
-
-  private CompletableFuture<Permit> refuseRequest(ShedReason reason) {
-    return CompletableFuture.completedFuture(recordShed(reason));
-  }
-
-  private Permit recordShed(ShedReason reason) {
-    shedCounts.merge(reason, 1L, Long::sum);
-    return new UntrackedPermit(reason);
-  }
-
-  private void startPermit(GatePermit permit) {
-    permit.state = State.RUNNING;
-    permit.controllerPermit.start();
-    partitions.setRunning(permit, true);
-    permit.sample =
-        new LatencySample(
-            permit.partition,
-            partitions.getWorkerCount(),
-            scheduler.nanoTime(),
-            permit.deadline.getTimeoutNanos());
-    permit.partition.lastStartNanos = permit.sample.startNanos;
-    permit.partition.slowdownDetector.recordStart(permit.sample);
-    limit.recordStart(permit.sample);
-    admittedCount++;
-    runningCount++;
-    permit.partition.openCount++;
-  }
-
-  private void startWait(GatePermit permit) {
-    permit.expiryTimer =
-        scheduler.schedule(
-            Math.min(MAX_WAIT_NANOS, permit.deadline.getRemainingNanos()),
-            () -> expirePermit(permit));
-    var unused =
-        permit.decision.whenComplete(
-            (result, failure) -> lock.callLocked(() -> removeWaiter(permit)));
-  }
-
-  private void dequeuePermit(GatePermit permit) {
-    if (permit.controllerPermit.isGranted()) {
-      partitions.removeWaiter(permit);
-    } else if (deferredPermits.getLast() == permit) {
-      deferredPermits.removeLast();
-    } else {
-      deferredPermits.remove(permit);
-    }
-    if (permit.expiryTimer != null) {
-      permit.expiryTimer.cancel();
-    }
-  }
-
-  /** Returns whether {@code permit} was still waiting. */
-  private boolean removeWaiter(GatePermit permit) {
-    if (permit.state != State.WAITING) {
-      return false;
-    }
-    dequeuePermit(permit);
-    permit.state = State.RELEASED;
-    permit.controllerPermit.discard();
-    return true;
-  }
-
-  private void endSlowStart() {
-    updateState(() -> limit.endSlowStart(partitions.getWorkerCount(), scheduler.nanoTime()));
-  }
-
-  private void expirePermit(GatePermit permit) {
-    updateState(() -> limit.recordExpiredWaiter(scheduler.nanoTime()));
-    ShedReason reason =
-        permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY;
-    Optional<Permit> refusal =
-        lock.callLocked(
-            () -> removeWaiter(permit) ? Optional.of(recordShed(reason)) : Optional.empty());
-    refusal.ifPresent(permit.decision::complete);
-  }
-
-  /** Runs {@code update} under the lock, and then grants the workers that are free. */
-  private void updateState(Runnable update) {
-    lock.callLocked(
-            () -> {
-              update.run();
-              return decideWaiters();
-            })
-        .forEach(callbacks::runCallback);
-  }
-
-  private List<Runnable> decideWaiters() {
-    List<Runnable> notifications = new ArrayList<>();
-    for (GatePermit next = findNextWaiter(); next != null; next = findNextWaiter()) {
-      notifications.add(decideWaiter(next));
-    }
-    return notifications;
-  }
-
-  private @Nullable GatePermit findNextWaiter() {
-    GatePermit next = partitions.findNextWaiter(limit.getLimit());
-    if (next != null || deferredPermits.isEmpty()) {
-      return next;
-    }
-    return isAtLimit() && limit.isProvisional() ? null : deferredPermits.getLast();
-  }
-
-  private boolean isAtLimit() {
-    return partitions.getWorkerCount() >= limit.getLimit() || !partitions.isBelowMaximum();
-  }
-
-  /** Starts or refuses {@code permit}, and returns the task that tells its caller. */
-  private Runnable decideWaiter(GatePermit permit) {
-    if (permit.deadline.isExpired()) {
-      return refuseWaiter(permit, ShedReason.DEADLINE_EXPIRED);
-    }
-    ShedReason deferredReason = permit.controllerPermit.getShedReason();
-    if (deferredReason != null && isAtLimit()) {
-      return refuseWaiter(permit, deferredReason);
-    }
-    dequeuePermit(permit);
-    if (deferredReason != null) {
-      permit.controllerPermit =
-          permit.partition.controller.grantPermit(permit.priority, /* isProbe= */ false);
-    }
-    startPermit(permit);
-    return () -> completeOrDiscard(permit.decision, permit);
-  }
-
-  /** Grants {@code permit}, which this queue did not issue. Call it without a lock. */
-  void deliverPermit(CompletableFuture<Permit> decision, Permit permit) {
-    callbacks.runCallback(() -> completeOrDiscard(decision, permit));
-  }
-
-  private static void completeOrDiscard(CompletableFuture<Permit> decision, Permit permit) {
-    if (!decision.complete(permit)) {
-      permit.discard(); // The caller cancelled, or got another permit, after the grant.
-    }
-  }
-
-  private Runnable refuseWaiter(GatePermit permit, ShedReason reason) {
-    removeWaiter(permit);
-    Permit refusal = recordShed(reason);
-    return () -> permit.decision.complete(refusal);
+  /** Returns the mean service time of the route, or 0 if {@code permit} may be a long poll. */
+  long getWorkNanos(GatePermit permit) {
+    return lock.callLocked(
+        () ->
+            Objects.requireNonNull(permit.sample).mayBeLongPoll
+                ? 0
+                : (long) permit.route.latencyNanos);
   }
 }

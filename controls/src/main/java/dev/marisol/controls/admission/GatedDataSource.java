@@ -50,7 +50,7 @@ public final class GatedDataSource implements DataSource {
     try {
       return JdbcProxy.wrapConnection(opener.call(), permit);
     } catch (SQLException | RuntimeException | Error e) {
-      permit.discard();
+      permit.closeAsFailure();
       throw e;
     }
   }

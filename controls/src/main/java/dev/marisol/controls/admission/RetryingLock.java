@@ -18,7 +18,7 @@ final class RetryingLock {
 
   /** Runs {@code action} under the lock. An interrupt stays pending, as with a monitor. */
   <T> T callLocked(Supplier<T> action) {
-    acquireLock();
+    lock();
     try {
       return action.get();
     } finally {
@@ -26,7 +26,11 @@ final class RetryingLock {
     }
   }
 
-  private void acquireLock() {
+  void unlock() {
+    lock.unlock();
+  }
+
+  void lock() {
     boolean isInterrupted = false;
     boolean isAcquired = lock.tryLock();
     while (!isAcquired) {

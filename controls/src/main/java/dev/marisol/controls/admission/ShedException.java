@@ -25,12 +25,16 @@ public class ShedException extends RuntimeException {
 
   /** Returns the reason of the shed that {@code failure} is or was caused by, or else null. */
   public static @Nullable ShedReason findReason(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .limit(MAX_CAUSE_DEPTH)
+    return streamCauses(failure)
         .filter(ShedException.class::isInstance)
         .map(cause -> ((ShedException) cause).reason)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns {@code failure} and its causes. */
+  static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSE_DEPTH);
   }
 
   /** Returns why the call was refused. */

@@ -5,19 +5,15 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form
- * inside a connection pool or a CPU's run queue forms here, where an {@link AdmissionController}
- * for each partition measures and bounds it. Thread-safe.
+ * inside a connection pool or a CPU's run queue forms here, where it is measured and bounded.
+ * docs/library-gate.md describes the rules. Thread-safe.
  *
  * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the
  * queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics
@@ -35,12 +31,8 @@ public final class WorkerGate implements AdmissionStatistics {
   private static final int ABANDONED_SERVICE_TIMES = 10;
 
   private final GateQueue queue;
-  private final ShadowAdmission shadow;
-  private final GateQueue longWaitQueue;
-  private final ShadowAdmission longWaitShadow;
-  private final @Nullable LongWaitRoutes longWaitRoutes;
 
-  /** Such a maximum must hold for all routes together, and for abandoned work. */
+  /** Such a maximum must also hold for abandoned work. */
   private final boolean hasConfiguredMaximum;
 
   private final Scheduler scheduler;
@@ -66,14 +58,15 @@ public final class WorkerGate implements AdmissionStatistics {
 
   private WorkerGate(Builder builder) {
     this.scheduler = builder.scheduler;
-    this.queue = builder.createQueue();
-    this.shadow = new ShadowAdmission(queue, scheduler);
-    this.longWaitQueue = builder.createQueue();
-    this.longWaitShadow = new ShadowAdmission(longWaitQueue, scheduler);
+    this.queue =
+        new GateQueue(
+            builder.limit,
+            builder.maxWaitingCount,
+            builder.queueDelayLimit,
+            builder.healthyTimeoutShare,
+            scheduler);
     this.hasConfiguredMaximum =
-        builder.limit.isFixed() || builder.limit.max() < ConcurrencyLimit.ADAPTIVE.max();
-    this.longWaitRoutes =
-        hasConfiguredMaximum ? null : new LongWaitRoutes(queue, longWaitQueue, scheduler);
+        builder.limit.isFixed() || builder.limit.max() != ConcurrencyLimit.ADAPTIVE.max();
     this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
@@ -88,33 +81,41 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   /**
-   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
-   * request is refused in the queue at its deadline, at the latest after 30 s, or once a new limit
-   * that leaves no room for it is verified. Close the permit on every path. Until then, the {@link
-   * CurrentPermit} of another gate is suspended.
+   * Returns a refusal at once, or blocks until a slot is free and returns a started permit. A
+   * request is refused in the queue at its deadline, and at the latest after 30 s. Close the permit
+   * on every path. Until then, the permit that an adapter attached to this request is {@linkplain
+   * Permit#pause paused}.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
   public Permit acquire(AdmissionRequest request) throws InterruptedException {
-    CompletableFuture<Permit> decision = submitRequest(request, Thread.currentThread());
-    boolean isLimited = !decision.isDone() || decision.join() instanceof GatePermit;
-    if (!isLimited) {
-      return awaitDecision(decision);
-    }
-    CurrentPermit.suspendWhilePending(decision, scheduler);
-    Permit suspension = CurrentPermit.suspend();
-    boolean isGranted = false;
-    try {
-      Permit permit = awaitDecision(decision);
-      isGranted = permit.isGranted();
-      return isGranted && suspension instanceof NotifyingPermit
-          ? new NotifyingPermit(permit, suspension::close)
-          : permit;
-    } finally {
-      if (!isGranted) {
-        suspension.close();
+    CompletableFuture<Permit> decision = acquireAsync(request);
+    Permit permit;
+    if (decision.isDone()) {
+      permit = decision.join();
+    } else {
+      // Pausing the other permits ends a deadlock of two gates that are entered in opposite orders.
+      try (Permit unused = CurrentPermit.suspend();
+          RequestContext.Scope unusedLoan = CurrentPermit.lendFromInlineSubmitters()) {
+        permit = awaitDecision(decision);
       }
     }
+    if (permit instanceof GatePermit inner
+        && CurrentPermit.getAttached() instanceof GatePermit outer
+        && outer.queue != queue) {
+      outer.queue.setSuspended(outer, true);
+      inner.pausedPermit = outer;
+    }
+    return permit;
+  }
+
+  /**
+   * Returns a started permit or a refusal, or null if the request would have to wait. It has then
+   * not been counted, so pass it to {@link #acquireAsync(AdmissionRequest)}. This is the entry for
+   * an event loop: it creates no future, and ignores the thread's {@link CurrentPermit}.
+   */
+  public @Nullable Permit tryAcquire(AdmissionRequest request) {
+    return submitRequest(request, /* submitter= */ null, /* mayWait= */ false);
   }
 
   /** Calls {@link #acquireAsync(AdmissionRequest)} for the default partition. */
@@ -129,37 +130,54 @@ public final class WorkerGate implements AdmissionStatistics {
    * queue. If {@code cancel} returns false the permit was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
-    return submitRequest(request, /* blockingThread= */ null);
+    Permit permit =
+        CurrentPermit.holdsPermit(queue)
+            ? UntrackedPermit.GRANTED
+            : submitRequest(
+                addServerLoad(request), CurrentPermit.getSubmitter(), /* mayWait= */ true);
+    return permit instanceof GatePermit gatePermit && gatePermit.decision != null
+        ? gatePermit.decision
+        : CompletableFuture.completedFuture(Objects.requireNonNull(permit));
   }
 
-  private CompletableFuture<Permit> submitRequest(
-      AdmissionRequest request, @Nullable Thread blockingThread) {
-    boolean isExempt =
-        request.context().priority().equals(Priority.EXEMPT)
-            || CurrentPermit.holdsPermit(queue)
-            || CurrentPermit.holdsPermit(longWaitQueue);
-    boolean isLongWait = longWaitRoutes != null && longWaitRoutes.hasRoom(request.partition());
-    GateQueue target = isLongWait ? longWaitQueue : queue;
-    List<PermitHolder> ancestors = CurrentPermit.getAncestors();
-    return switch (isExempt ? Mode.OFF : mode) {
-      case ENFORCE -> SharedPermit.acquireForTask(target, ancestors, request, blockingThread);
-      case OBSERVE_ONLY ->
-          CompletableFuture.completedFuture(
-              SharedPermit.findPermits(target, ancestors).isEmpty()
-                  ? (isLongWait ? longWaitShadow : shadow).observeRequest(request)
-                  : UntrackedPermit.GRANTED);
-      case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
+  /** An inner gate takes the share of busy threads from the request that an adapter admitted. */
+  private static AdmissionRequest addServerLoad(AdmissionRequest request) {
+    return CurrentPermit.getAttached() instanceof GatePermit outer && outer.request.isServerFull()
+        ? new AdmissionRequest(
+            request.context(),
+            request.partition(),
+            request.serverQueueNanos(),
+            outer.request.busyThreadShare())
+        : request;
+  }
+
+  private @Nullable Permit submitRequest(
+      AdmissionRequest request, CurrentPermit.@Nullable Task submitter, boolean mayWait) {
+    return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
+      case ENFORCE -> queue.submitRequest(request, submitter, mayWait);
+      case OBSERVE_ONLY -> queue.observeRequest(request);
+      case OFF -> UntrackedPermit.GRANTED;
     };
   }
 
   /**
-   * Runs {@code call} under a permit for the current {@link RequestContext}.
+   * Runs {@code call} under a permit for the current {@link RequestContext}. The call counts as a
+   * failure if the class name of its exception, or of a cause, ends in {@code TimeoutException}.
    *
    * @throws ShedException if refused, in which case {@code call} did not run
    */
   public <T, E extends Exception> T runCall(Call<T, E> call) throws E, InterruptedException {
-    try (Permit unused = acquireOrThrow()) {
+    Permit permit = acquireOrThrow();
+    try {
       return call.call();
+    } catch (Exception failure) {
+      if (ShedException.streamCauses(failure)
+          .anyMatch(cause -> cause.getClass().getName().endsWith("TimeoutException"))) {
+        permit.closeAsFailure();
+      }
+      throw failure;
+    } finally {
+      permit.close();
     }
   }
 
@@ -180,71 +198,60 @@ public final class WorkerGate implements AdmissionStatistics {
    * that maximum runs, since the work may be a long poll that has ended.
    */
   public void abandonPermit(Permit permit) {
-    if (!hasConfiguredMaximum && getRunningCount() > queue.getMaxLimit() / 2) {
+    if (!hasConfiguredMaximum && getRunningCount() > ConcurrencyLimit.ADAPTIVE.max() / 2) {
       permit.discard();
       return;
     }
-    GatePermit gatePermit = findGatePermit(permit);
-    long workNanos = gatePermit == null ? 0 : gatePermit.queue.getWorkNanos(gatePermit);
+    long workNanos = permit instanceof GatePermit gatePermit ? queue.getWorkNanos(gatePermit) : 0;
     scheduler.schedule(
         Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * workNanos), permit::discard);
   }
 
   /**
-   * Marks a permit whose request may wait for an event without a thread, as a long poll does. Its
-   * age is then no sign that its route has stalled.
+   * Marks a permit whose caller may wait past the deadline, as for a long poll. It then counts as a
+   * failure only through {@link Permit#closeAsFailure}, and not by its age.
    */
   public void markAsynchronous(Permit permit) {
-    GatePermit gatePermit = findGatePermit(permit);
-    if (gatePermit != null) {
+    if (permit instanceof GatePermit gatePermit) {
       gatePermit.queue.markAsynchronous(gatePermit);
     }
   }
 
-  private static @Nullable GatePermit findGatePermit(Permit permit) {
-    if (permit instanceof NotifyingPermit wrapper) {
-      return findGatePermit(wrapper.delegate);
-    }
-    return permit instanceof GatePermit gatePermit ? gatePermit : null;
-  }
-
-  /** Returns the current concurrency limit. Routes of long asynchronous waits have another. */
+  /** Returns the current concurrency limit. */
   public int getLimit() {
     return queue.getLimit();
   }
 
   @Override
   public long getAdmittedCount() {
-    return queue.getAdmittedCount() + longWaitQueue.getAdmittedCount();
+    return queue.getAdmittedCount();
   }
 
   @Override
   public long getShedCount(ShedReason reason) {
-    return queue.getShedCount(reason) + longWaitQueue.getShedCount(reason);
+    return queue.getShedCount(reason);
   }
 
   @Override
   public int getWaitingCount() {
-    return (int) readControllers(AdmissionController::getWaitingCount).sum()
-        + queue.getDeferredCount()
-        + longWaitQueue.getDeferredCount();
+    return queue.getWaitingCount();
   }
 
   @Override
   public int getRunningCount() {
-    return queue.getRunningCount() + longWaitQueue.getRunningCount();
+    return queue.getRunningCount();
   }
 
   /** Returns the longest predicted queue delay of any partition. */
   @Override
   public long getQueueDelayNanos() {
-    return readControllers(AdmissionController::getQueueDelayNanos).max().orElse(0);
+    return queue.findMaxNanos(route -> route.getWaitingCount() * route.getStartIntervalNanos());
   }
 
   /** Returns the longest mean service time of any partition, or 0 before the first sample. */
   @Override
   public long getServiceTimeNanos() {
-    return readControllers(AdmissionController::getServiceTimeNanos).max().orElse(0);
+    return queue.findMaxNanos(route -> route.latencyNanos);
   }
 
   @Override
@@ -271,17 +278,12 @@ public final class WorkerGate implements AdmissionStatistics {
     }
   }
 
-  private LongStream readControllers(ToLongFunction<AdmissionController> getter) {
-    return Stream.of(queue, longWaitQueue)
-        .flatMap(source -> source.getControllers().stream())
-        .mapToLong(getter);
-  }
-
   /** The settings of a gate. Not thread-safe. */
   public static final class Builder {
     private ConcurrencyLimit limit = ConcurrencyLimit.ADAPTIVE;
     private int maxWaitingCount = 100;
     private QueueDelayLimit queueDelayLimit = QueueDelayLimit.DEFAULT;
+    private double healthyTimeoutShare = 1;
     private Duration abandonedWorkTimeout = Duration.ofSeconds(5);
     private Scheduler scheduler = Scheduler.SYSTEM;
 
@@ -295,8 +297,8 @@ public final class WorkerGate implements AdmissionStatistics {
 
     /**
      * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms or the
-     * gate is verifying a new limit. The last fifth is for critical requests. The default, 100, is
-     * half of Jetty's and Tomcat's threads.
+     * limit is unproven. The last fifth is for critical requests. The default, 100, is half of
+     * Jetty's and Tomcat's threads.
      */
     public Builder maxWaitingCount(int maxWaitingCount) {
       if (maxWaitingCount < 1) {
@@ -327,14 +329,26 @@ public final class WorkerGate implements AdmissionStatistics {
       return this;
     }
 
+    /**
+     * Declares that the service answers within {@code share} of the timeout while it is healthy.
+     * Until a request ends, a locked table looks like a slower dependency. With a share s, only (2s
+     * - 1) timeouts' worth of requests enter such a stall, so it drains sooner. The default is 1,
+     * because a sudden slowdown to between s and 1 timeouts then makes requests late for about one
+     * timeout. A route that is known to have a bottleneck uses at most 0.65. Lower it if the
+     * service retries or keeps abandoned work. See journal/gate-redesign.md.
+     */
+    public Builder healthyTimeoutShare(double share) {
+      if (!(share >= 0.5 && share <= 1)) {
+        throw new IllegalArgumentException("healthyTimeoutShare must be in [0.5, 1], got " + share);
+      }
+      this.healthyTimeoutShare = share;
+      return this;
+    }
+
     /** Sets the clock and timers. The default is {@link Scheduler#SYSTEM}. */
     public Builder scheduler(Scheduler scheduler) {
       this.scheduler = Objects.requireNonNull(scheduler, "scheduler");
       return this;
-    }
-
-    private GateQueue createQueue() {
-      return new GateQueue(limit, maxWaitingCount, queueDelayLimit, scheduler);
     }
 
     /** Returns a new gate in {@link Mode#ENFORCE}. */

@@ -9,7 +9,6 @@ import dev.marisol.controls.admission.SimulatedService.Counts;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests reach a database's gate after other work. The capacity is 80 queries/s. */
 class DelayedRequestTest {
@@ -27,9 +26,6 @@ class DelayedRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A request that is over 20 ms old may wait almost as long as a critical one",
-      withExceptions = AssertionError.class)
   void delayedCriticalRequestsAreNotShedInAnOverloadOfOthers() {
     assertCriticalRequestsAreNotShed(Duration.ofMillis(25));
   }

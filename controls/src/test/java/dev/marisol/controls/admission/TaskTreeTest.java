@@ -90,7 +90,9 @@ class TaskTreeTest {
               runWork(() -> sleepMillis(random.nextInt(3)));
             }
             for (Future<?> child : random.nextInt(3) > 0 ? children : List.<Future<?>>of()) {
-              child.get();
+              try (RequestContext.Scope unusedLoan = CurrentPermit.lend()) {
+                child.get();
+              }
             }
           } catch (ShedException predictedDelay) {
             return false;

@@ -160,6 +160,7 @@ class WorkerGateTest {
       RequestContext.wrapExecutor(tasks::add)
           .execute(() -> assertThat(full.acquireAsync(DEFAULT)).isDone());
       full.acquireOrThrow();
+      var unusedLoan = CurrentPermit.lend();
     }
     tasks.get(0).run();
   }

@@ -16,10 +16,9 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gate sheds under a new limit only once less concurrency has lowered the latency. */
-class LimitVerifierTest {
+class LimitTrialTest {
   private static final int MAX_WAITING_COUNT = 5;
   private static final double ARRIVAL_RATE = 280;
 
@@ -45,9 +44,6 @@ class LimitVerifierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The experiment delays requests past their deadlines",
-      withExceptions = AssertionError.class)
   void shedsNothingInARampThatLeavesLittleSpareTime() {
     contextFactory =
         () -> RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(450)));

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An overload reaches a gate that has never seen the bottleneck. */
-class SurgeDetectorTest {
+class StartInOverloadTest {
   @ParameterizedTest
   @CsvSource({"5, 1, 0, true", "5, 1, 0, false", "5, 5, 0, true", "5, 1, 5, true", "2, 5, 0, true"})
   void retrogradeServiceRecoversWhileTheOverloadLasts(

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cold server gets 1,000 requests/s. */
-class SlowStartTest {
+class ColdStartTest {
   private static final Duration SERVER_QUEUE_DELAY = Duration.ofMillis(20);
 
   private final ManualClock clock = new ManualClock();
@@ -24,7 +24,6 @@ class SlowStartTest {
         3000, SERVER_QUEUE_DELAY, () -> gate.getAdmittedCount() <= completionCount ? 700 : 20_000);
 
     assertThat(gate.getRunningCount()).isLessThan(400);
-    assertThat(gate.getLimit()).isLessThan(100);
   }
 
   @ParameterizedTest

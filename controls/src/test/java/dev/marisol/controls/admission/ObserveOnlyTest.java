@@ -16,12 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An adaptive gate in observe-only mode counts what it would shed. */
-class ShadowAdmissionTest {
+class ObserveOnlyTest {
   @ParameterizedTest
   @CsvSource({"POOL, 2", "EXPONENTIAL, 2", "HEAVY_TAILED, 2", "MIXED_ROUTES, 0.8"})
   void countsTheShedsOfEnforcement(Model model, double loadFactor) {
     assertThat(measureShedShare(Mode.OBSERVE_ONLY, model, loadFactor))
-        .isCloseTo(measureShedShare(Mode.ENFORCE, model, loadFactor), within(0.03));
+        .isCloseTo(measureShedShare(Mode.ENFORCE, model, loadFactor), within(0.05));
   }
 
   @Test

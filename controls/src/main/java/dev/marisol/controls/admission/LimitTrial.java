@@ -1,0 +1,303 @@
+package dev.marisol.controls.admission;
+
+import dev.marisol.controls.admission.LimitEstimator.Decision;
+import dev.marisol.controls.admission.Sample.Outcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The experiment that tells an overload from a slower service. It halves the concurrency, and
+ * compares the last requests that started before that with the first ones after. Only a queue
+ * inside the service makes the second group faster.
+ *
+ * <p>At first it only delays requests, for as long as they have time to spare, and then starts them
+ * anyway. It enforces its limit once the {@link RiseDetector} finds that the service does not keep
+ * up.
+ */
+final class LimitTrial {
+  /** The result so far. */
+  enum Verdict {
+    /** More requests must end. */
+    UNDECIDED,
+    /** Latency fell with the concurrency. */
+    OVERLOADED,
+    /** Latency did not fall, or the service keeps up although its concurrency was not lowered. */
+    HEALTHY
+  }
+
+  /** Halving an internal queue halves the latency. A fall by less than this ratio is not that. */
+  private static final double MIN_FALL_RATIO = 1.25;
+
+  private static final double MIN_EVIDENCE = 11;
+
+  /** A rise before the trial is evidence too, so its fall needs less. */
+  private static final double MIN_EVIDENCE_AFTER_RISE = 7;
+
+  private static final int MIN_GROUP_SIZE = 16;
+  private static final int MAX_GROUP_SIZE = 384;
+
+  /** The limit falls toward this while latency is over three times that of the first requests. */
+  private static final int DEEP_QUEUE_LIMIT = 8;
+
+  private static final int DEEP_QUEUE_RATIO = 4;
+
+  /** In latencies. It is four times that while latency seems to have fallen. */
+  private static final int MAX_DURATION = 4;
+
+  private static final int EVALUATIONS_PER_LATENCY = 16;
+
+  final long startNanos;
+  private final int initialCount;
+  private int limit;
+
+  /** The requests that started last before the trial, including those that have ended. */
+  private List<Sample> before;
+
+  /** Whether delayed requests have raised the concurrency again. */
+  private boolean hasOverflowed;
+
+  private int firstLimit;
+
+  private final List<Sample> withinLimit = new ArrayList<>();
+
+  /** Every {@link #stride}th other request since the delay began, in start order. */
+  private List<Sample> series;
+
+  private int stride = 1;
+  private long startCount;
+  private long evaluationNanos;
+  private double latencyNanos;
+
+  /** The share of the slow requests that started first and still run. */
+  private double pendingShare = 1;
+
+  private boolean isRising;
+  private boolean isStalled;
+
+  /** {@code recent} holds the requests since the delay began, in start order. */
+  LimitTrial(int limit, int runningCount, List<Sample> recent, long nowNanos) {
+    this.limit = limit;
+    this.firstLimit = limit;
+    this.initialCount = runningCount;
+    this.series = new ArrayList<>(recent);
+    int beforeCount = Math.max(MIN_GROUP_SIZE, recent.size() / 2);
+    this.before = recent.subList(Math.max(0, recent.size() - beforeCount), recent.size());
+    this.startNanos = nowNanos;
+    this.evaluationNanos = nowNanos;
+    this.latencyNanos = Totals.sumSamples(recent).getTypicalNanos();
+  }
+
+  int getLimit() {
+    return limit;
+  }
+
+  /** Returns whether every request so far has started at a high concurrency. */
+  boolean isDraining() {
+    return withinLimit.isEmpty();
+  }
+
+  /** Returns a latency that a healthy service is unlikely to exceed. */
+  double getMaxLatencyNanos() {
+    return (1.3 + 1.2 * pendingShare) * latencyNanos;
+  }
+
+  /** Returns what happens to a request over the limit. */
+  Decision getDecision() {
+    return isStalled ? Decision.QUEUE : isRising ? Decision.HOLD : Decision.DELAY;
+  }
+
+  /** Enforces the limit, and lowers it to a quarter of the initial concurrency. */
+  void enforceLimit() {
+    limit = Math.min(limit, Math.max(DEEP_QUEUE_LIMIT, initialCount / 4));
+    isRising = true;
+  }
+
+  /** {@code runningCount} includes the request of {@code sample}. */
+  void recordStart(Sample sample, int runningCount) {
+    if (runningCount <= limit) {
+      if (hasOverflowed && !sample.route.isCheap) {
+        // Only groups that follow each other closely are comparable.
+        hasOverflowed = false;
+        withinLimit.clear();
+        before =
+            List.copyOf(
+                series.subList(
+                    Math.max(0, series.size() - Math.max(MIN_GROUP_SIZE, before.size())),
+                    series.size()));
+      }
+      if (withinLimit.size() < MAX_GROUP_SIZE && !(isDraining() && sample.route.isCheap)) {
+        withinLimit.add(sample);
+      }
+      return;
+    }
+    if (!sample.route.isCheap && 2 * runningCount >= 3 * firstLimit + 2) {
+      hasOverflowed = true;
+    }
+    if (startCount++ % stride == 0) {
+      series.add(sample);
+      if (series.size() >= 2 * MAX_GROUP_SIZE) {
+        List<Sample> thinned = new ArrayList<>();
+        for (int index = 0; index < series.size(); index += 2) {
+          thinned.add(series.get(index));
+        }
+        series = thinned;
+        stride *= 2;
+      }
+    }
+  }
+
+  Verdict findVerdict(RouteGroup group, long nowNanos) {
+    List<Sample> all = selectMembers(series, group);
+    RiseDetector detector = new RiseDetector(all, nowNanos);
+    isStalled = detector.isStalled();
+    if (nowNanos - evaluationNanos < latencyNanos / EVALUATIONS_PER_LATENCY) {
+      return Verdict.UNDECIDED;
+    }
+    evaluationNanos = nowNanos;
+    List<Sample> high = selectMembers(before, group);
+    List<Sample> low = selectMembers(withinLimit, group);
+    latencyNanos =
+        Math.max(
+            latencyNanos,
+            Math.max(
+                Totals.sumSamples(high).getTypicalNanos(), Totals.sumSamples(all).getMeanNanos()));
+    List<Sample> slow = all.stream().filter(RiseDetector::isSlow).limit(DEEP_QUEUE_LIMIT).toList();
+    pendingShare =
+        (slow.stream().filter(sample -> sample.outcome == Outcome.PENDING).count() + 1.0)
+            / (slow.size() + 1);
+    isRising = isRising || new RiseDetector(selectMisses(all), nowNanos).isRising(startNanos);
+    boolean isEnforced = isRising || isStalled;
+    double evidence =
+        new LatencyComparison(MIN_FALL_RATIO, 0, /* isByRoute= */ true)
+            .computeEvidence(selectMisses(low), selectMisses(high), nowNanos);
+    if (evidence > (isEnforced ? MIN_EVIDENCE_AFTER_RISE : MIN_EVIDENCE)) {
+      // If the earlier group had no delay, the service has become faster instead.
+      return isEnforced
+              || sumByRoute(high).entrySet().stream()
+                  .anyMatch(
+                      entry -> entry.getValue().getMeanNanos() > 1.5 * entry.getKey().baselineNanos)
+          ? Verdict.OVERLOADED
+          : Verdict.HEALTHY;
+    }
+    if (isEnforced && (hasOverflowed || low.isEmpty())) {
+      // The service's queue must drain first.
+      double firstNanos =
+          Totals.sumSamples(all.subList(0, Math.min(all.size(), DEEP_QUEUE_LIMIT)))
+              .getTypicalNanos();
+      limit =
+          (int)
+              Math.min(
+                  limit,
+                  Math.max(
+                      DEEP_QUEUE_LIMIT,
+                      DEEP_QUEUE_RATIO * firstNanos / latencyNanos * initialCount / 2));
+      return group.getCount() == 0 ? Verdict.HEALTHY : Verdict.UNDECIDED;
+    }
+    List<Sample> settled = selectSettled(low);
+    boolean hasFallen = isSlower(high, settled);
+    if (settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size()) && !hasFallen) {
+      return Verdict.HEALTHY;
+    }
+    if (hasFallen && settled.size() >= high.size() && limit == firstLimit && limit >= 6) {
+      limit = 2 * limit / 3; // A larger difference needs fewer requests to show.
+    }
+    long elapsedNanos = nowNanos - (isEnforced ? low.get(0).startNanos : startNanos);
+    return elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos
+        ? Verdict.HEALTHY
+        : Verdict.UNDECIDED;
+  }
+
+  /** Leaves out cache hits, which are equally fast at any concurrency. */
+  private List<Sample> selectMisses(List<Sample> samples) {
+    return samples.stream()
+        .filter(
+            sample ->
+                sample.activeNanos > Math.min(sample.route.baselineNanos / 2, latencyNanos / 16))
+        .toList();
+  }
+
+  /** Compares the means, route by route. */
+  private static boolean isSlower(List<Sample> high, List<Sample> low) {
+    Map<RouteLoad, Totals> lowTotals = sumByRoute(low);
+    double excessNanos = 0;
+    for (Sample sample : high) {
+      Totals totals = lowTotals.get(sample.route);
+      excessNanos +=
+          totals == null ? 0 : sample.activeNanos - MIN_FALL_RATIO * totals.getMeanNanos();
+    }
+    return excessNanos > 0;
+  }
+
+  /** Returns the tracker that continues after the verdict {@code OVERLOADED}. */
+  LimitTracker createTracker(RouteGroup group, ConcurrencyLimit bounds) {
+    double usefulCount =
+        group.routes.stream()
+            .filter(route -> !route.isCheap)
+            .mapToDouble(route -> route.usualConcurrency)
+            .sum();
+    return new LimitTracker(
+        Math.max(limit, Math.min(0.75 * initialCount, 1.3 * usefulCount)),
+        bounds,
+        initialCount,
+        computeBaselineRatio(
+            selectMembers(before, group).stream()
+                .filter(sample -> !sample.route.isCheap)
+                .toList()));
+  }
+
+  private static double computeBaselineRatio(List<Sample> samples) {
+    return Totals.sumSamples(samples).activeNanos
+        / Math.max(1, samples.stream().mapToDouble(sample -> sample.route.baselineNanos).sum());
+  }
+
+  /** Returns the routes that have enough requests to show that they did not share the fall. */
+  List<RouteLoad> listUnaffectedRoutes(RouteGroup group) {
+    Map<RouteLoad, Totals> lowTotals = sumByRoute(selectMembers(withinLimit, group));
+    List<RouteLoad> unaffected = new ArrayList<>();
+    sumByRoute(selectMembers(before, group))
+        .forEach(
+            (route, high) -> {
+              Totals low = lowTotals.getOrDefault(route, new Totals());
+              if (Math.min(low.count, high.count) >= MIN_GROUP_SIZE
+                  && high.getTypicalNanos() < MIN_FALL_RATIO * high.getMeanNanos()
+                  && high.getMeanNanos() < 1.05 * low.getMeanNanos()) {
+                unaffected.add(route);
+              }
+            });
+    return unaffected.size() < group.routes.size() ? unaffected : List.of();
+  }
+
+  /** Raises the baseline of each route to its latency within the limit, or else before it. */
+  void adoptBaselines(RouteGroup group) {
+    Map<RouteLoad, Totals> lowTotals = sumByRoute(selectSettled(selectMembers(withinLimit, group)));
+    sumByRoute(selectMembers(before, group))
+        .forEach(
+            (route, high) -> {
+              Totals low = lowTotals.getOrDefault(route, high);
+              double nanos = (low.count >= high.count ? low : high).getMeanNanos();
+              route.setBaseline(Math.max(route.baselineNanos, nanos));
+            });
+  }
+
+  /** Selects by the start time alone, since selecting the ended requests would favor fast ones. */
+  private List<Sample> selectSettled(List<Sample> samples) {
+    return samples.stream()
+        .filter(sample -> evaluationNanos - sample.startNanos >= latencyNanos)
+        .toList();
+  }
+
+  private static Map<RouteLoad, Totals> sumByRoute(List<Sample> samples) {
+    Map<RouteLoad, Totals> totals = new LinkedHashMap<>();
+    samples.forEach(
+        sample -> totals.computeIfAbsent(sample.route, unused -> new Totals()).addSample(sample));
+    return totals;
+  }
+
+  private static List<Sample> selectMembers(List<Sample> samples, RouteGroup group) {
+    return samples.stream()
+        .filter(sample -> sample.route.group == group && sample.outcome != Outcome.IGNORED)
+        .toList();
+  }
+}

@@ -1,0 +1,252 @@
+package dev.marisol.controls.admission;
+
+import dev.marisol.controls.admission.LimitEstimator.Decision;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes that wait in one queue inside the service, and their shared limit. It begins with a
+ * {@link LimitTrial}, continues with a {@link LimitTracker} if that finds an overload, and ends
+ * when requests no longer meet the limit. The gate's lock guards it.
+ */
+final class RouteGroup {
+  /** A route whose latency differs from the delay by more than this factor has another queue. */
+  private static final int UNRELATED_RATIO = 4;
+
+  /** The slots of a slower route do not drain within a trial. */
+  private static final long SLOW_ROUTE_NANOS = 250_000_000;
+
+  /** A route that is this many times faster than the others delays them little. */
+  static final int CHEAP_RATIO = 10;
+
+  /**
+   * An overload ends once no request has met the limit for this long, or a quarter of its length.
+   */
+  private static final long OVERLOAD_END_NANOS = 500_000_000;
+
+  private static final int MIN_TYPICAL_COUNT = 16;
+
+  final List<RouteLoad> routes = new ArrayList<>();
+  private final ConcurrencyLimit bounds;
+  private @Nullable LimitTrial trial;
+  private LimitTracker tracker;
+
+  /** The requests that occupy a slot, and those of cheap routes. */
+  private int count;
+
+  private int cheapCount;
+
+  /** The mean age of the delayed requests: in a trial the highest so far. */
+  private double delayNanos;
+
+  private double initialDelayNanos;
+
+  /** The baseline of the requests that use most of the capacity. */
+  private double typicalNanos;
+
+  /** Whether a request has met the limit since the last update. */
+  private boolean isSaturated;
+
+  private long saturationNanos;
+  private long overloadStartNanos;
+
+  /** Creates a group without routes, whose {@code limit} is enforced. */
+  RouteGroup(ConcurrencyLimit bounds, int limit, long nowNanos) {
+    this.bounds = bounds;
+    this.tracker = new LimitTracker(limit, bounds, 0, 1);
+    this.saturationNanos = nowNanos;
+    this.overloadStartNanos = nowNanos;
+  }
+
+  /** Takes the cost at the present limit for the baseline. */
+  void measureBaselines() {
+    tracker.measureBaselines();
+  }
+
+  int getLimit() {
+    return Math.max(bounds.min(), trial == null ? tracker.getLimit() : trial.getLimit());
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  @Nullable LimitTrial getTrial() {
+    return trial;
+  }
+
+  /** Returns whether requests over the limit may be shed. */
+  boolean isProven() {
+    return trial == null || trial.getDecision() == Decision.QUEUE;
+  }
+
+  Decision decideStart(RouteLoad route) {
+    if (route.isCheap ? cheapCount < CHEAP_RATIO * getLimit() : count < getLimit()) {
+      return Decision.START;
+    }
+    isSaturated = true;
+    return trial == null ? Decision.QUEUE : trial.getDecision();
+  }
+
+  void recordStart(Sample sample) {
+    if (trial != null) {
+      trial.recordStart(sample, count);
+    }
+  }
+
+  void addCount(RouteLoad route, int change) {
+    if (route.isCheap) {
+      cheapCount += change;
+    } else {
+      count += change;
+    }
+  }
+
+  /** Adds {@code route}, which must be in no other group, or removes it. */
+  void setMember(RouteLoad route, boolean isMember) {
+    if (isMember != (route.group == this)) {
+      addCount(route, isMember ? route.countedCount : -route.countedCount);
+      route.group = isMember ? this : null;
+      route.isCheap = false;
+      route.round.clear();
+      if (isMember) {
+        routes.add(route);
+      } else {
+        routes.remove(route);
+      }
+    }
+  }
+
+  /** Halves the concurrency. {@code samples} holds the gate's recent requests, in start order. */
+  void beginTrial(List<Sample> samples, long nowNanos) {
+    // A route that is not delayed itself keeps the slots that its throughput needs.
+    markCheapRoutes();
+    initialDelayNanos = delayNanos;
+    double usefulCount =
+        routes.stream()
+            .filter(route -> !route.isCheap)
+            .mapToDouble(route -> route.usefulConcurrency)
+            .sum();
+    int limit = Math.max(count / 2, (int) Math.min(0.7 * count, usefulCount));
+    List<Sample> recent =
+        samples.stream()
+            .filter(sample -> sample.route.group == this && !sample.isHung)
+            .dropWhile(sample -> !sample.isCounted)
+            .toList();
+    trial = new LimitTrial(Math.max(1, limit), count, recent, nowNanos);
+  }
+
+  /**
+   * Adds the routes of {@code candidates} that may wait in the same queue. During a trial, which
+   * begins with every such route, it also removes those that turn out to be far faster or slower.
+   */
+  void selectRoutes(List<RouteLoad> candidates, boolean isInTrial, long nowNanos) {
+    double totalAgeNanos = 0;
+    int delayedCount = 0;
+    for (RouteLoad route : candidates) {
+      if (isInTrial ? isAvailable(route) && route.getExcessCount() > 0 : route.group == this) {
+        totalAgeNanos += route.totalAgeNanos;
+        delayedCount += route.countedCount;
+      }
+    }
+    delayNanos = Math.max(isInTrial ? delayNanos : 0, totalAgeNanos / Math.max(1, delayedCount));
+    for (RouteLoad route : candidates) {
+      if (!isAvailable(route)) {
+        continue;
+      }
+      double ageNanos = route.getMeanAgeNanos();
+      double slowNanos = Math.max(SLOW_ROUTE_NANOS, UNRELATED_RATIO * delayNanos);
+      if (isInTrial) {
+        route.peakAgeNanos = Math.max(trial == null ? 0 : route.peakAgeNanos, ageNanos);
+        boolean isFaster =
+            UNRELATED_RATIO * Math.max(route.peakAgeNanos, route.baselineNanos) <= delayNanos
+                && trial != null
+                && (route.group == null
+                    || (trial.isDraining()
+                        && route.successStartNanos - trial.startNanos > -initialDelayNanos / 2));
+        boolean isSlower =
+            !route.isBackground && Math.max(route.baselineNanos, ageNanos) > slowNanos;
+        setMember(route, !isFaster && !isSlower);
+      } else if (route.getExcessCount() > 0
+          && UNRELATED_RATIO * ageNanos > delayNanos
+          && ageNanos < slowNanos) {
+        setMember(route, true);
+      }
+    }
+  }
+
+  private boolean isAvailable(RouteLoad route) {
+    return (route.group == null || route.group == this) && !route.breaker.isOpen();
+  }
+
+  /** Advances the trial or the tracker, and returns whether the limit is still needed. */
+  boolean updateLimit(long nowNanos) {
+    boolean wasSaturated = isSaturated || count >= getLimit();
+    isSaturated = false;
+    if (trial == null) {
+      if (tracker.updateLimit(routes, count, wasSaturated, nowNanos)) {
+        markCheapRoutes();
+      }
+      saturationNanos = wasSaturated && tracker.isSaturated() ? nowNanos : saturationNanos;
+      long endNanos = Math.min(OVERLOAD_END_NANOS, (saturationNanos - overloadStartNanos) / 4);
+      return nowNanos - saturationNanos <= endNanos + 4 * delayNanos;
+    }
+    switch (trial.findVerdict(this, nowNanos)) {
+      case UNDECIDED -> {}
+      case OVERLOADED -> {
+        trial.listUnaffectedRoutes(this).forEach(route -> setMember(route, false));
+        tracker = trial.createTracker(this, bounds);
+        trial = null;
+        saturationNanos = nowNanos;
+        overloadStartNanos = nowNanos;
+        markCheapRoutes();
+      }
+      case HEALTHY -> {
+        trial.adoptBaselines(this);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A cheap route is far faster than the others, and uses at most a quarter of the capacity. */
+  void markCheapRoutes() {
+    double usefulCount = 0;
+    double totalNanos = 0;
+    for (RouteLoad route : routes) {
+      // The baseline of a route with few requests may include a queue.
+      double weight = route.startCount < MIN_TYPICAL_COUNT ? 0 : route.meanUsefulConcurrency;
+      usefulCount += weight;
+      totalNanos += weight * route.baselineNanos;
+    }
+    typicalNanos = totalNanos / usefulCount;
+    double cheapNanos = typicalNanos / CHEAP_RATIO;
+    double cheapUsefulCount =
+        routes.stream()
+            .filter(route -> route.baselineNanos < cheapNanos)
+            .mapToDouble(route -> route.meanUsefulConcurrency)
+            .sum();
+    for (RouteLoad route : routes) {
+      addCount(route, -route.countedCount);
+      boolean wasCheap = route.isCheap;
+      route.isCheap =
+          !route.isBackground
+              && route.baselineNanos > 0
+              && route.baselineNanos < cheapNanos
+              && 3 * cheapUsefulCount < usefulCount;
+      addCount(route, route.countedCount);
+      if (route.isCheap != wasCheap) {
+        tracker.forgetPeakCost();
+      }
+    }
+  }
+
+  /** Removes the limit. If it was proven, the routes remember it. */
+  void dissolve() {
+    for (RouteLoad route : List.copyOf(routes)) {
+      route.knownLimit = trial == null && !route.isCheap ? tracker.getLimit() : 0;
+      setMember(route, false);
+    }
+  }
+}
