@@ -8,11 +8,14 @@ import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.tier.LatencyMetric;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The event loops with which one process serves requests. Only a gateway has several. Each runs a
@@ -76,6 +79,21 @@ public final class LoopGroup {
     collectResults(
         node -> node.getMetrics().takeSnapshot(),
         snapshots -> onDone.accept(mergeSnapshots(snapshots)));
+  }
+
+  /** As {@link #takeSnapshot}, for the process's histograms. */
+  public void readLatencies(Consumer<Map<LatencyMetric, LatencyMetric.Counts>> onDone) {
+    collectResults(
+        node -> node.getMetrics().readLatencies(),
+        results ->
+            onDone.accept(
+                results.stream()
+                    .flatMap(latencies -> latencies.entrySet().stream())
+                    .collect(
+                        Collectors.toMap(
+                            Map.Entry::getKey,
+                            Map.Entry::getValue,
+                            LatencyMetric.Counts::addCounts))));
   }
 
   private <T> void collectResults(Function<RunningNode, T> query, Consumer<List<T>> onDone) {

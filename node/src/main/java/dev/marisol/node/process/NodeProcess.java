@@ -240,12 +240,17 @@ final class NodeProcess implements NodeCommand.Handler {
     } else if (checked != null) {
       checked.checkHealth(response -> reportingLoop.execute(() -> responder.accept(response)));
     } else {
-      loop.execute(
-          () -> takeSample(sample -> reportingLoop.execute(() -> sendMetrics(sample, responder))));
+      loop.execute(() -> takeSample(sample -> sendMetrics(sample, responder)));
     }
   }
 
   private void sendMetrics(NodeEvent.MetricsRead sample, Consumer<Response> responder) {
-    responder.accept(PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample));
+    loops.readLatencies(
+        latencies ->
+            reportingLoop.execute(
+                () ->
+                    responder.accept(
+                        PrometheusFormat.createResponse(
+                            topology, launch.nodeIndex(), sample, latencies))));
   }
 }
