@@ -1,5 +1,9 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostAddressCheck;
 import dev.marisol.testbed.hosts.HostList;
@@ -12,6 +16,8 @@ import picocli.CommandLine.ParameterException;
 
 /** The options that spread a chain over several machines. */
 final class HostOptions {
+  private static final String SPARE_FACTOR_KEY = "topology.spare_factor";
+
   @Option(
       names = "--hosts",
       required = true,
@@ -48,17 +54,44 @@ final class HostOptions {
       description = "run: puts load generators on the first N hosts only. Default: on all.")
   private @Nullable Integer generatorHostCount;
 
-  /** Returns the hosts, or throws a usage error if they cannot run {@code topology}. */
+  /** Gives a run that scales enough spares to reach its counts with half of its hosts. */
+  static ScenarioDocument addSpares(ScenarioDocument document) {
+    Topology topology = document.resolve().topology();
+    return topology.countSlots() > topology.countNodes()
+            && document.findText(SPARE_FACTOR_KEY).equals(Optional.of("1"))
+        ? document.withValue(SPARE_FACTOR_KEY, "2", "--hosts")
+        : document;
+  }
+
+  /** Returns the hosts of a run, or throws a usage error if they cannot run {@code topology}. */
   HostList createHostList(CommandLine command, Topology topology) {
+    return createHostList(command, topology, () -> parseEntries(names));
+  }
+
+  /** The same for a chain that accepts hosts, and that {@code addedEntries} have joined. */
+  HostList createHostList(CommandLine command, Topology topology, List<String> addedEntries) {
+    return createHostList(
+        command,
+        topology,
+        () ->
+            parseEntries(Stream.concat(names.stream(), addedEntries.stream()).toList())
+                .withOriginalCount(names.size()));
+  }
+
+  private HostList parseEntries(List<String> entries) {
+    return HostList.parseEntries(
+        entries,
+        localIndex,
+        Objects.requireNonNullElse(generatorHostCount, names.size()),
+        basePort,
+        bindHost,
+        Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""));
+  }
+
+  private static HostList createHostList(
+      CommandLine command, Topology topology, Supplier<HostList> parser) {
     try {
-      HostList hosts =
-          HostList.parseEntries(
-              names,
-              localIndex,
-              Objects.requireNonNullElse(generatorHostCount, names.size()),
-              basePort,
-              bindHost,
-              Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""));
+      HostList hosts = parser.get();
       hosts.checkTopology(topology);
       HostAddressCheck.verifyAddress(hosts);
       return hosts;

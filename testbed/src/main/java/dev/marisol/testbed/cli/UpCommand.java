@@ -57,24 +57,34 @@ final class UpCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false, heading = "%nSeveral machines:%n")
   private @Nullable HostOptions hostOptions;
 
+  @Option(
+      names = "--added-hosts",
+      paramLabel = "LIST",
+      split = ",",
+      hideParamSyntax = true,
+      description =
+          "Joins a chain at a new address: the hosts that have joined so far, and then this one."
+              + " Their indexes follow those of --hosts, which stays as it was.")
+  private List<String> addedHosts = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
     ScenarioDocument document = loadDocument().withoutFaults();
-    Scenario scenario =
-        LiveScaling.addSpares(
-            hostOptions != null ? document.resolve() : resolveForDirectory(document, out));
-    if (hostOptions != null && !scenario.autoscalers().isEmpty()) {
+    if (hostOptions == null && !addedHosts.isEmpty()) {
       throw new ParameterException(
-          spec.commandLine(),
-          "up --hosts runs no autoscaler; add --set 'autoscaler={}', and use marisol scale");
+          spec.commandLine(), "--added-hosts needs the --hosts that the chain began with");
     }
+    Scenario scenario =
+        hostOptions == null
+            ? LiveScaling.addSpares(resolveForDirectory(document, out), 0)
+            : LiveScaling.addSpares(document.resolve(), HostList.RESERVED_SLOT_COUNT);
     ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
     HostList hosts =
         hostOptions == null
             ? null
-            : hostOptions.createHostList(spec.commandLine(), scenario.topology());
+            : hostOptions.createHostList(spec.commandLine(), scenario.topology(), addedHosts);
     new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
     return ExitStatus.EXPECTED;
   }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * @param generationsByNode 0 unless a repair has built the node
  * @param initialNodeCount the node index of the first spare
  * @param token the secret of the inner ports
+ * @param hostCount without the hosts that have been added
  */
 public record ClusterLayout(
     List<NodeAddress> addresses,
@@ -67,9 +68,7 @@ public record ClusterLayout(
     List<Integer> hostsByNode = hosts.assignNodes(topology);
     List<NodeAddress> addresses = new ArrayList<>();
     for (int node = 0; node < topology.countSlots(); node++) {
-      int port = hosts.getFirstPort(topology, node);
-      addresses.add(
-          new NodeAddress(hosts.names().get(hostsByNode.get(node)), port, port + 1, port + 2));
+      addresses.add(hosts.getAddress(topology, node, hostsByNode.get(node)));
     }
     return new ClusterLayout(
         addresses,
@@ -79,7 +78,7 @@ public record ClusterLayout(
         hosts.bindHost(),
         token,
         hosts.localIndex(),
-        hosts.names().size(),
+        hosts.originalCount(),
         hosts.generatorHostCount());
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeAddress;
@@ -146,6 +147,19 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   /** Returns this host's nodes and spares. */
   public List<Integer> listLocalSlots() {
     return layout.listSlots(layout.hostIndex());
+  }
+
+  /** Tells every process the addresses of the reserved slots of the added hosts in {@code hosts}. */
+  public void addHosts(HostList hosts) {
+    for (int host = hosts.originalCount(); host < hosts.names().size(); host++) {
+      for (int node : layout.listSlots(host)) {
+        NodeAddress address = hosts.getAddress(topology, node, host);
+        if (topology.isSpare(node) && !layout.addresses().set(node, address).equals(address)) {
+          NodeCommand command = new NodeCommand.SetAddress(node, /* generation= */ 1, address);
+          processesByNode.values().forEach(process -> sendToProcess(process, command));
+        }
+      }
+    }
   }
 
   /** Returns the pid of each node's latest process, which may have exited. Thread-safe. */

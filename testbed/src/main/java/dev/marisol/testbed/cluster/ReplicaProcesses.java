@@ -43,7 +43,7 @@ final class ReplicaProcesses implements ReplicaControl {
     this.cluster = cluster;
     this.repairs = repairs;
     this.ports = ports;
-    layout = repairs.layout();
+    layout = repairs.getLayout();
     disks = cluster.getDisks();
   }
 
@@ -107,7 +107,7 @@ final class ReplicaProcesses implements ReplicaControl {
     ProcessGroup.BlockingTask save =
         () -> {
           group.getDirectory().requireAtPath();
-          RepairFile.writeState(group.getDirectory().getPath(), repairs.settings(), report);
+          RepairFile.writeState(group.getDirectory().getPath(), repairs.getSettings(), report);
         };
     lastSave =
         lastSave
@@ -126,6 +126,6 @@ final class ReplicaProcesses implements ReplicaControl {
   }
 
   private String getName(int node) {
-    return repairs.settings().topology().getNodeName(node);
+    return repairs.getSettings().topology().getNodeName(node);
   }
 }

@@ -15,13 +15,23 @@ import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The repairs that this host knew of when it last ran in its directory.
- *
- * @param hosts null on one machine
- */
-public record RestoredRepairs(
-    RepairSettings settings, RepairReport saved, ClusterLayout layout, @Nullable HostList hosts) {
+/** The repairs that this host knew of when it last ran in its directory, and their hosts. */
+public final class RestoredRepairs {
+  private final RepairReport saved;
+  private final ClusterLayout layout;
+  private volatile RepairSettings settings;
+
+  /** Null on one machine. */
+  private @Nullable HostList hosts;
+
+  private RestoredRepairs(
+      RepairSettings settings, RepairReport saved, ClusterLayout layout, @Nullable HostList hosts) {
+    this.settings = settings;
+    this.saved = saved;
+    this.layout = layout;
+    this.hosts = hosts;
+  }
+
   /**
    * Reads {@code directory}, and brings {@code layout} and the replicas' directories up to date
    * with it. Blocks, and precedes the start of any process.
@@ -61,6 +71,22 @@ public record RestoredRepairs(
         group.getLoop(),
         new ReplicaProcesses(group, cluster, this, ports),
         group.getRecorder().getLatestSamples());
+  }
+
+  /** Lets {@code coordinator} use the hosts that {@code newHosts} adds. Called on its event loop. */
+  public void addHosts(HostList newHosts, RepairCoordinator coordinator) {
+    hosts = newHosts;
+    settings = newHosts.createRepairSettings(settings.topology(), settings.delay());
+    coordinator.setSettings(settings);
+  }
+
+  /** Thread-safe. */
+  RepairSettings getSettings() {
+    return settings;
+  }
+
+  ClusterLayout getLayout() {
+    return layout;
   }
 
   /** On one machine, the present ports of {@code node} serve any generation that runs alone. */

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import java.util.OptionalInt;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -32,6 +33,18 @@ public final class Autoscaler {
   private static final double TOLERANCE = 0.1;
   private static final long NO_RECOMMENDATION = 0;
 
+  /** Carries out the decisions of autoscalers. */
+  @FunctionalInterface
+  public interface Resizer {
+    /** See {@link ClusterScaler#resizeTier}. */
+    CompletableFuture<Void> resizeTier(String key, Tier tier, int count);
+
+    /** Returns the count of {@code tier}, if a resize may be skipped or come from another host. */
+    default OptionalInt findCount(Tier tier) {
+      return OptionalInt.empty();
+    }
+  }
+
   private final Tier tier;
   private final AutoscalerSettings settings;
   private final Topology topology;
@@ -39,6 +52,7 @@ public final class Autoscaler {
   private final HostGroup hosts;
   private final LatestSamples samples;
   private final ClusterScaler scaler;
+  private final Resizer resizer;
 
   /** The share of the time for which a fully loaded node is busy: under 1 with a CPU limit. */
   private final double maxBusyShare;
@@ -50,6 +64,7 @@ public final class Autoscaler {
 
   private long originNanos;
   private int requestedCount;
+  private int pendingResizeCount;
 
   /** The time, from time zero, at which the nodes that were last requested start. */
   private long lastStartNanos;
@@ -62,7 +77,9 @@ public final class Autoscaler {
       EventLoop loop,
       HostGroup hosts,
       LatestSamples samples,
-      ClusterScaler scaler) {
+      ClusterScaler scaler,
+      Resizer resizer) {
+    this.resizer = resizer;
     this.settings = settings;
     this.loop = loop;
     this.hosts = hosts;
@@ -71,7 +88,7 @@ public final class Autoscaler {
     tier = settings.tier();
     topology = scenario.topology();
     maxBusyShare = scenario.getCapacity(tier) > 0 ? 1 : Math.min(1, scenario.getCpuLimit(tier));
-    requestedCount = topology.countNodes(tier);
+    requestedCount = resizer.findCount(tier).orElse(topology.countNodes(tier));
     recommendations.add(requestedCount);
   }
 
@@ -82,8 +99,19 @@ public final class Autoscaler {
       HostGroup hosts,
       LatestSamples samples,
       ClusterScaler scaler) {
+    return createAll(scenario, loop, hosts, samples, scaler, scaler::resizeTier);
+  }
+
+  /** The same with a {@code resizer} other than {@code scaler}. */
+  public static List<Autoscaler> createAll(
+      Scenario scenario,
+      EventLoop loop,
+      HostGroup hosts,
+      LatestSamples samples,
+      ClusterScaler scaler,
+      Resizer resizer) {
     return scenario.autoscalers().stream()
-        .map(settings -> new Autoscaler(settings, scenario, loop, hosts, samples, scaler))
+        .map(settings -> new Autoscaler(settings, scenario, loop, hosts, samples, scaler, resizer))
         .toList();
   }
 
@@ -117,6 +145,9 @@ public final class Autoscaler {
   }
 
   private long recommendCount() {
+    if (pendingResizeCount == 0) {
+      requestedCount = resizer.findCount(tier).orElse(requestedCount);
+    }
     OptionalDouble utilization = measureUtilization();
     if (utilization.isEmpty()) {
       return NO_RECOMMENDATION;
@@ -174,7 +205,8 @@ public final class Autoscaler {
 
   private void requestResize(String key, int count, long timeNanos) {
     requestedCount = count;
-    runAfter(sleepUntil(timeNanos), () -> runAfter(scaler.resizeTier(key, tier, count), () -> {}));
+    pendingResizeCount++;
+    runAfter(sleepUntil(timeNanos), () -> runAfter(resizer.resizeTier(key, tier, count), () -> pendingResizeCount--));
   }
 
   private CompletableFuture<Void> sleepUntil(long timeNanos) {

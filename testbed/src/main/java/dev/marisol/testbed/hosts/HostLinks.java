@@ -35,6 +35,7 @@ public final class HostLinks<T> {
   private final NettyEventLoop loop;
   private final Class<T> type;
   private final NettyTransport transport;
+  private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final Map<Integer, RpcClient> clientsByHost = new TreeMap<>();
 
   private record Envelope(Object body) implements Message {}
@@ -49,22 +50,30 @@ public final class HostLinks<T> {
       NettyEventLoop loop, HostList hosts, String purpose, Class<T> type, Consumer<T> validator) {
     this.loop = loop;
     this.type = type;
-    List<InetSocketAddress> addresses = new ArrayList<>();
-    for (String name : hosts.names()) {
-      addresses.add(new InetSocketAddress(name, hosts.getRunnerPort(addresses.size())));
-    }
     var bindAddress =
         new InetSocketAddress(hosts.bindHost(), hosts.getRunnerPort(hosts.localIndex()));
     var settings =
         new NettyTransport.Settings(
             hosts.localIndex(),
-            addresses.size(),
+            hosts.acceptsHosts() ? HostList.MAX_HOST_COUNT : hosts.names().size(),
             bindAddress,
             addresses::get,
             hosts.deriveToken(purpose));
     transport =
         new NettyTransport(loop, createCodec(type, validator), new NetworkFaults(loop), settings);
-    for (int host = 0; host < addresses.size(); host++) {
+    addHosts(hosts);
+  }
+
+  /** Makes the hosts of {@code hosts} callable. It must begin with those of the previous list. */
+  public void addHosts(HostList hosts) {
+    for (int host = addresses.size(); host < hosts.names().size(); host++) {
+      String name = hosts.names().get(host);
+      int port = hosts.getRunnerPort(host);
+      // The transport looks a name up in the background, and only the constructor may block.
+      addresses.add(
+          host < hosts.originalCount()
+              ? new InetSocketAddress(name, port)
+              : InetSocketAddress.createUnresolved(name, port));
       if (host != hosts.localIndex()) {
         clientsByHost.put(
             host,

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.hosts;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.marisol.node.process.NodeAddress;
@@ -23,8 +25,16 @@ import org.jspecify.annotations.Nullable;
  * The machines of a run. Ports count up from {@code basePort}: one for each host's runner, then
  * three for each node, then three more for each store replica, which a repair uses.
  *
+ * <p>Hosts can join a chain that is up. The token, the ports and the hosts of the initial nodes
+ * depend only on the <i>original</i> hosts, so an <i>added</i> one changes none of them. It has an
+ * address of its own, and so reuses the ports of host 0 and of the first spares. The last slots of
+ * each tier are reserved for added hosts, so every host knows where each slot is without an
+ * agreement.
+ *
  * @param names the name or address by which the others reach each host, in the same order on all
  * @param zones the zone of each host, or empty without zones
+ * @param originalCount how many hosts, from the first, the chain began with
+ * @param acceptsHosts whether hosts may be added, and the topology has their reserved slots
  * @param localIndex the index of this host in {@code names}
  * @param generatorHostCount how many hosts, from the first, run load generators
  * @param bindHost the local address on which this host's processes listen
@@ -33,13 +43,25 @@ import org.jspecify.annotations.Nullable;
 public record HostList(
     List<String> names,
     List<String> zones,
+    int originalCount,
+    boolean acceptsHosts,
     int localIndex,
     int generatorHostCount,
     int basePort,
     String bindHost,
     String token) {
+  /** A generation has one byte for its host. */
+  static final int MAX_HOST_COUNT = 256;
+
+  private static final int MAX_ADDED_HOST_COUNT = 16;
+
+  /** The most nodes of one tier that an added host can run. */
+  private static final int SLOTS_PER_ADDED_HOST = 4;
+
+  /** The slots of each tier that a chain which accepts hosts keeps for them. */
+  public static final int RESERVED_SLOT_COUNT = MAX_ADDED_HOST_COUNT * SLOTS_PER_ADDED_HOST;
+
   private static final int MIN_TOKEN_LENGTH = 16;
-  private static final int MAX_HOST_COUNT = 256;
   private static final int PORTS_PER_NODE = 3;
   private static final int MIN_PORT = 1024;
   private static final int PORT_COUNT = 65536;
@@ -51,6 +73,7 @@ public record HostList(
       throw new IllegalArgumentException(
           "--hosts must have at most " + MAX_HOST_COUNT + " names, none blank, got " + names);
     }
+    checkAddedHosts(names, originalCount);
     if (localIndex < 0 || localIndex >= names.size()) {
       throw new IllegalArgumentException(
           "--host-index must be from 0 to " + (names.size() - 1) + ", got " + localIndex);
@@ -84,6 +107,8 @@ public record HostList(
         hasZones
             ? entries.stream().map(entry -> StringUtils.substringAfter(entry, '@')).toList()
             : List.of(),
+        entries.size(),
+        /* acceptsHosts= */ false,
         localIndex,
         generatorHostCount,
         basePort,
@@ -91,11 +116,63 @@ public record HostList(
         token);
   }
 
-  /** Returns the host of each node, by node index. */
+  /** Returns this list for a chain that accepts hosts, and began with the first {@code count}. */
+  public HostList withOriginalCount(int count) {
+    return new HostList(
+        names, zones, count, true, localIndex, generatorHostCount, basePort, bindHost, token);
+  }
+
+  /** Returns the added hosts in the form of {@link #parseEntries}. */
+  public List<String> listAddedEntries() {
+    return listEntries().subList(originalCount, names.size());
+  }
+
+  /**
+   * Returns this list with those of {@code addedEntries} that it lacks.
+   *
+   * @throws IllegalArgumentException if an entry is invalid, or its index has another here
+   */
+  public HostList mergeAddedEntries(List<String> addedEntries) {
+    List<String> entries = new ArrayList<>(listEntries());
+    for (int offset = 0; offset < addedEntries.size(); offset++) {
+      int host = originalCount + offset;
+      if (host == entries.size()) {
+        entries.add(addedEntries.get(offset));
+      } else if (!entries.get(host).equals(addedEntries.get(offset))) {
+        throw new IllegalArgumentException(
+            "--added-hosts must begin with the hosts that have joined, %s, got %s"
+                .formatted(String.join(",", addedEntries), String.join(",", listAddedEntries())));
+      }
+    }
+    return entries.size() == names.size()
+        ? this
+        : parseEntries(entries, localIndex, generatorHostCount, basePort, bindHost, token)
+            .withOriginalCount(originalCount);
+  }
+
+  /** Returns the host of each node, by node index. That of a reserved slot may not have joined. */
   public List<Integer> assignNodes(Topology topology) {
-    return zones.isEmpty()
-        ? IntStream.range(0, topology.countSlots()).mapToObj(node -> node % names.size()).toList()
-        : new ZonePlacement(topology, zones).assignNodes();
+    Topology original = removeReservedSlots(topology);
+    List<Integer> originalHosts =
+        zones.isEmpty()
+            ? IntStream.range(0, original.countSlots()).mapToObj(node -> node % originalCount).toList()
+            : new ZonePlacement(original, zones.subList(0, originalCount)).assignNodes();
+    return IntStream.range(0, topology.countSlots())
+        .mapToObj(
+            node -> {
+              int reservedIndex = getReservedIndex(topology, node);
+              return reservedIndex >= 0
+                  ? Integer.valueOf(originalCount + reservedIndex / SLOTS_PER_ADDED_HOST)
+                  : originalHosts.get(
+                      original.getNodeIndex(topology.getTier(node), topology.getTierIndex(node)));
+            })
+        .toList();
+  }
+
+  /** Returns the address of {@code node} on {@code host}, or a stand-in until that has joined. */
+  public NodeAddress getAddress(Topology topology, int node, int host) {
+    int port = getFirstPort(topology, node);
+    return new NodeAddress(names.get(host < names.size() ? host : 0), port, port + 1, port + 2);
   }
 
   /** Returns the settings of repairs after {@code delay}, or if that is null, after the default. */
@@ -117,10 +194,10 @@ public record HostList(
 
   /** Throws {@link IllegalArgumentException} unless {@code topology} fits these hosts and ports. */
   public void checkTopology(Topology topology) {
-    if (names.size() < topology.replicas()) {
+    if (originalCount < topology.replicas()) {
       throw new IllegalArgumentException(
           "--hosts must have a host for each of topology.replicas = %d, got %d"
-              .formatted(topology.replicas(), names.size()));
+              .formatted(topology.replicas(), originalCount));
     }
     int endPort =
         IntStream.range(topology.countNodes(), topology.countSlots())
@@ -163,11 +240,48 @@ public record HostList(
       return getFirstNodePort(node);
     }
     Tier tier = topology.getTier(node);
-    int spareIndex = topology.getTierIndex(node) - topology.countNodes(tier);
+    int reservedIndex = getReservedIndex(topology, node);
+    int spareIndex =
+        reservedIndex >= 0
+            ? reservedIndex % SLOTS_PER_ADDED_HOST
+            : topology.getTierIndex(node) - topology.countNodes(tier);
     return getFirstNodePort(
         countFixedPortGroups(topology)
             + spareIndex * ChainMembership.TIERS.size()
             + ChainMembership.TIERS.indexOf(tier));
+  }
+
+  /** Returns the index of {@code node} among its tier's reserved slots, or a negative number. */
+  private int getReservedIndex(Topology topology, int node) {
+    return acceptsHosts && topology.isSpare(node)
+        ? topology.getTierIndex(node) - (topology.countSlots(topology.getTier(node)) - RESERVED_SLOT_COUNT)
+        : -1;
+  }
+
+  private Topology removeReservedSlots(Topology topology) {
+    return acceptsHosts
+        ? topology.withMaxCounts(tier -> topology.countSlots(tier) - RESERVED_SLOT_COUNT)
+        : topology;
+  }
+
+  private List<String> listEntries() {
+    return IntStream.range(0, names.size())
+        .mapToObj(host -> zones.isEmpty() ? names.get(host) : names.get(host) + "@" + zones.get(host))
+        .toList();
+  }
+
+  private static void checkAddedHosts(List<String> names, int originalCount) {
+    List<String> added = names.subList(originalCount, names.size());
+    if (added.size() > MAX_ADDED_HOST_COUNT
+        || added.stream().anyMatch(name -> Collections.frequency(names, name) > 1)) {
+      throw new IllegalArgumentException(
+          "--added-hosts must have at most %d hosts, each with an address of its own, got %s"
+              .formatted(MAX_ADDED_HOST_COUNT, added));
+    }
+    if (!added.isEmpty() && names.stream().limit(originalCount).allMatch("127.0.0.1"::equals)) {
+      throw new IllegalArgumentException(
+          "--added-hosts needs --hosts other than 127.0.0.1, whose nodes use Unix sockets");
+    }
   }
 
   private static int countFixedPortGroups(Topology topology) {
@@ -175,7 +289,7 @@ public record HostList(
   }
 
   public int getFirstNodePort(int node) {
-    return basePort + names.size() + PORTS_PER_NODE * node;
+    return basePort + originalCount + PORTS_PER_NODE * node;
   }
 
   /**
@@ -188,7 +302,7 @@ public record HostList(
 
   String deriveToken(String purpose) {
     String input =
-        String.join("\0", token, names + "/" + zones + "/" + generatorHostCount, purpose);
+        String.join("\0", token, listEntries().subList(0, originalCount) + "/" + generatorHostCount, purpose);
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8)));
@@ -198,7 +312,7 @@ public record HostList(
   }
 
   int getRunnerPort(int hostIndex) {
-    return basePort + hostIndex;
+    return basePort + (hostIndex < originalCount ? hostIndex : 0);
   }
 
   /** Omits the token. */

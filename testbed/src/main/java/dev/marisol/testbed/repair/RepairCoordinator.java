@@ -50,7 +50,6 @@ public final class RepairCoordinator {
 
   private record ReceivedReport(RepairReport report, long arrivalNanos) {}
 
-  private final RepairSettings settings;
   private final Topology topology;
   private final EventLoop loop;
   private final ReplicaControl cluster;
@@ -68,6 +67,7 @@ public final class RepairCoordinator {
   /** By shard, since when this host has heard from a leader of it without a gap. */
   private final Map<Integer, Long> reachableSinceNanos = new TreeMap<>();
 
+  private RepairSettings settings;
   private ReplicaLocations locations;
   private volatile RepairReport ownReport;
   private boolean isPlanning;
@@ -87,6 +87,11 @@ public final class RepairCoordinator {
     locations = saved.locations();
     learnerGenerationsByNode = new TreeMap<>(saved.learnerGenerationsByNode());
     ownReport = saved;
+  }
+
+  /** Adopts settings that differ only by further hosts. */
+  public void setSettings(RepairSettings newSettings) {
+    settings = newSettings;
   }
 
   public void addListener(MoveListener listener) {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What repairs depend on, and does not change while a chain runs.
+ * What repairs depend on. While a chain runs, it changes only by further hosts.
  *
  * @param delay how long a replica must be silent, or null if none is ever rebuilt
  * @param zones by host. Without zones, each host is one

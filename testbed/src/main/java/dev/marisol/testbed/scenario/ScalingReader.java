@@ -30,12 +30,14 @@ final class ScalingReader {
   /** Nodes report their metrics once or twice a second. */
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(2);
 
+  private static final int MAX_SPARE_FACTOR = 4;
+
   /** A key that lets {@code tier} have as many nodes as its value. */
   private record CountKey(Tier tier, Field count) {}
 
   private ScalingReader() {}
 
-  /** Returns {@code topology} with a spare for each further node that {@code root} can start. */
+  /** Returns {@code topology} with {@code spare_factor} spares for each further node that {@code root} can start. */
   static Topology addSpares(Field root, Topology topology) {
     Topology result = topology;
     for (CountKey key : listCountKeys(root)) {
@@ -50,7 +52,11 @@ final class ScalingReader {
                     .formatted(MAX_NODES, result.countSlots()));
       }
     }
-    return result;
+    Topology exact = result;
+    int factor = root.get("topology").get("spare_factor").readInt(1, MAX_SPARE_FACTOR);
+    return topology.withMaxCounts(
+        tier ->
+            topology.countNodes(tier) + factor * (exact.countSlots(tier) - topology.countNodes(tier)));
   }
 
   private static List<CountKey> listCountKeys(Field root) {

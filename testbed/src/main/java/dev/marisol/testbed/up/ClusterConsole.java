@@ -32,6 +32,7 @@ final class ClusterConsole {
   private final LiveScaling scaling;
   private final ConflictMonitor conflicts;
   private final RepairCoordinator repairs;
+  private final LiveMembership membership;
   private final OtherHosts otherHosts;
   private HostMessage.Controls latestControls;
   private CompletableFuture<String> latestSwitch = CompletableFuture.completedFuture("");
@@ -46,7 +47,9 @@ final class ClusterConsole {
       FaultInjector injector,
       ConflictMonitor conflicts,
       RepairCoordinator repairs,
+      LiveMembership membership,
       OtherHosts otherHosts) {
+    this.membership = membership;
     this.repairs = repairs;
     this.conflicts = conflicts;
     this.otherHosts = otherHosts;
@@ -63,7 +66,7 @@ final class ClusterConsole {
             injector);
     faults = new LiveFaults(scenario, nodes, otherHosts);
     actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
-    scaling = new LiveScaling(scenario, layout, nodes, actions, () -> nextActionIndex++);
+    scaling = new LiveScaling(scenario, layout, nodes, actions, () -> nextActionIndex++, membership, otherHosts);
   }
 
   LiveScaling getScaling() {
@@ -154,14 +157,14 @@ final class ClusterConsole {
   private String setRetired(ControlRequest.SetRetired change) {
     requireUnexpired(change.expiryNanos());
     int host =
-        IntStream.range(0, layout.hostCount())
+        IntStream.range(0, membership.countHosts())
             .filter(index -> Fault.formatHost(index).equals(change.host()))
             .findAny()
             .orElseThrow(
                 () ->
                     new BadRequestException(
                         "HOST must be from host-0 to %s, got %s"
-                            .formatted(Fault.formatHost(layout.hostCount() - 1), change.host())));
+                            .formatted(Fault.formatHost(membership.countHosts() - 1), change.host())));
     try {
       repairs.setRetired(host, change.isRetired());
     } catch (IllegalArgumentException refusal) {

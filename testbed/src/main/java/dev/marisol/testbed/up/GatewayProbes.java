@@ -31,18 +31,17 @@ final class GatewayProbes {
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks never end.
   static void startProbes(
       ClusterLayout layout, Topology topology, ClusterScaler scaler, LivePage page) {
-    List<String> gatewayUrls =
-        topology.listSlots(Tier.GATEWAY).stream().map(layout::getGatewayUrl).toList();
+    List<Integer> slots = topology.listSlots(Tier.GATEWAY);
     ScheduledExecutorService executor =
         Executors.newScheduledThreadPool(
-            gatewayUrls.size(),
+            slots.size(),
             BasicThreadFactory.builder().namingPattern("gateway-probe-%d").daemon(true).build());
-    for (int index = 0; index < gatewayUrls.size(); index++) {
+    for (int index = 0; index < slots.size(); index++) {
       int gatewayIndex = index;
-      URI url = URI.create(gatewayUrls.get(index) + "/healthz");
       executor.scheduleWithFixedDelay(
           () -> {
             if (scaler.getMembership().gateways().ranges().getShare(gatewayIndex) > 0) {
+              URI url = URI.create(layout.getGatewayUrl(slots.get(gatewayIndex)) + "/healthz");
               page.recordProbe(gatewayIndex, measureRoundTripMillis(url));
             }
           },

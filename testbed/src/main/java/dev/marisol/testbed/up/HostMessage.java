@@ -24,8 +24,12 @@ sealed interface HostMessage {
    */
   default void checkBounds(HostList hosts, List<Integer> hostsByNode) {}
 
-  /** Asks for a {@link Report}. */
-  record GetReport() implements HostMessage {}
+  /** Asks for a {@link Report}. A host joins by naming itself among {@code addedHosts}. */
+  record GetReport(List<String> addedHosts) implements HostMessage {
+    public GetReport {
+      addedHosts = List.copyOf(addedHosts);
+    }
+  }
 
   /**
    * The state of a host.
@@ -36,6 +40,7 @@ sealed interface HostMessage {
    * @param observedMarks those that its replicas have reported since it started
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
    * @param tiers the latest change of each tier that has been scaled
+   * @param addedHosts the hosts that have joined, as far as this one has heard
    * @param freeSlotCount how many further nodes fit on the host
    */
   record Report(
@@ -50,11 +55,13 @@ sealed interface HostMessage {
       Set<Long> awaitedFaultIds,
       RepairReport repairs,
       List<TierRanges> tiers,
+      List<String> addedHosts,
       int freeSlotCount)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
       tiers = List.copyOf(tiers);
+      addedHosts = List.copyOf(addedHosts);
       nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       requireNonNull(states, "states");

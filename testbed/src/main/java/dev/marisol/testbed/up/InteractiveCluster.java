@@ -52,7 +52,9 @@ public final class InteractiveCluster {
   private final Path path;
   private final PrintWriter out;
   private final LivePage page;
-  private final @Nullable HostList hosts;
+
+  /** Null on one machine. It gains the hosts that join. */
+  private volatile @Nullable HostList hosts;
 
   /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
   public InteractiveCluster(
@@ -75,6 +77,8 @@ public final class InteractiveCluster {
         PortLease ports = new PortLease()) {
 
       Topology topology = scenario.topology();
+      MembershipFile saved = MembershipFile.readFile(path);
+      hosts = hosts == null ? null : mergeSavedHosts(hosts, saved);
       ClusterLayout layout =
           hosts == null
               ? ClusterLayout.createLocal(topology, ports)
@@ -88,17 +92,33 @@ public final class InteractiveCluster {
         MarkFile markFile = new MarkFile(data, group, out);
         cluster.setMarkRecorder(markFile);
         RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
+        LiveMembership membership = new LiveMembership(topology, hosts, saved, group, out);
+        membership.addHostListener(
+            newHosts -> {
+              hosts = newHosts;
+              cluster.addHosts(newHosts);
+              restored.addHosts(newHosts, repairs);
+            });
         Thread shutdownHook =
             new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         group.replaceShutdownHook(shutdownHook);
         try {
-          startCluster(directory, data, markFile, layout, ports, group, cluster, repairs);
+          startCluster(directory, data, markFile, layout, ports, group, cluster, repairs, membership);
           group.runOnLoop(CompletableFuture::new);
         } finally {
           removeShutdownHook(shutdownHook);
           group.killProcesses();
         }
       }
+    }
+  }
+
+  private HostList mergeSavedHosts(HostList listed, MembershipFile saved) {
+    try {
+      return listed.mergeAddedEntries(saved.addedHosts());
+    } catch (IllegalArgumentException contradiction) {
+      throw new BadRequestException(
+          path.resolve(MembershipFile.FILE_NAME) + ": " + contradiction.getMessage(), contradiction);
     }
   }
 
@@ -110,14 +130,15 @@ public final class InteractiveCluster {
       PortLease ports,
       ProcessGroup group,
       ProcessCluster cluster,
-      RepairCoordinator repairs)
+      RepairCoordinator repairs,
+      LiveMembership membership)
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
     OtherHosts otherHosts =
         hosts == null
             ? OtherHosts.NONE
             : new NetworkedHosts(
-                hosts,
+                membership,
                 topology,
                 layout,
                 group,
@@ -141,7 +162,7 @@ public final class InteractiveCluster {
             markFile::getMarks);
     ClusterConsole console =
         new ClusterConsole(
-            scenario, controls, layout, group, cluster, injector, conflicts, repairs, otherHosts);
+            scenario, controls, layout, group, cluster, injector, conflicts, repairs, membership, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
@@ -177,6 +198,12 @@ public final class InteractiveCluster {
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
     group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
+    // Other hosts may be waiting for their own nodes, or be down.
+    group.runOnLoop(
+        () -> {
+          CompletableFuture<Void> resized = console.getScaling().startScaling();
+          return hosts == null ? resized : Futures.getCompleted();
+        });
     GatewayProbes.startProbes(layout, topology, injector.getScaler(), page);
     ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
     InetSocketAddress address =
@@ -192,7 +219,8 @@ public final class InteractiveCluster {
                   group.getLoop(),
                   HostGroup.SINGLE_HOST,
                   group.getRecorder().getLatestSamples(),
-                  injector.getScaler())
+                  injector.getScaler(),
+ console.getScaling())
               .forEach(autoscaler -> autoscaler.start(group.getLoop().nanoTime()));
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);

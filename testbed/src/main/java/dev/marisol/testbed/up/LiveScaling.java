@@ -1,5 +1,8 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.fault.Autoscaler;
+import java.util.OptionalInt;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.HashRanges;
 import dev.marisol.services.settings.Tier;
@@ -22,12 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /**
- * Carries out {@code marisol scale}. The host that gets the command chooses the tier's nodes among
+ * Carries out {@code marisol scale} and the resizes of autoscalers. The host that gets the command chooses the tier's nodes among
  * the hosts that reply, and puts the result in its reports. Every host adopts the newest that it
  * hears of, so a change needs no particular host, and one that was cut off catches up. Confined to
  * the event loop.
  */
-public final class LiveScaling {
+public final class LiveScaling implements Autoscaler.Resizer {
   /** A tier can grow to this multiple of its initial count, and at least to {@link #MIN_LIMIT}. */
   private static final int MAX_GROWTH_FACTOR = 4;
 
@@ -41,15 +44,21 @@ public final class LiveScaling {
   private final LocalNodes nodes;
   private final ActionExecutor actions;
   private final IntSupplier actionIndexes;
+  private final LiveMembership membership;
+  private final OtherHosts otherHosts;
   private final long maxNodeCount = ResourceEstimate.countFittingNodes(Machine.detectLocal());
-  private final Map<Tier, TierRanges> latestByTier = new EnumMap<>(Tier.class);
+  private boolean isStarted;
 
   LiveScaling(
       Scenario scenario,
       ClusterLayout layout,
       LocalNodes nodes,
       ActionExecutor actions,
-      IntSupplier actionIndexes) {
+      IntSupplier actionIndexes,
+      LiveMembership membership,
+      OtherHosts otherHosts) {
+    this.membership = membership;
+    this.otherHosts = otherHosts;
     this.scenario = scenario;
     this.layout = layout;
     this.nodes = nodes;
@@ -57,19 +66,15 @@ public final class LiveScaling {
     this.actionIndexes = actionIndexes;
   }
 
-  /** Returns {@code scenario} with the spares that the command may start. */
-  public static Scenario addSpares(Scenario scenario) {
+  /** Returns {@code scenario} with the spares that the command may start, and {@code reservedCount} more in each tier. */
+  public static Scenario addSpares(Scenario scenario, int reservedCount) {
     Topology topology = scenario.topology();
     return scenario.withSpares(
         tier -> {
           int count = topology.countNodes(tier);
           int limit = Math.max(MIN_LIMIT, MAX_GROWTH_FACTOR * count);
-          return Math.max(topology.countSlots(tier), Math.min(limit, count + MAX_SPARE_COUNT));
+          return Math.max(topology.countSlots(tier), Math.min(limit, count + MAX_SPARE_COUNT)) + reservedCount;
         });
-  }
-
-  List<TierRanges> listChanges() {
-    return List.copyOf(latestByTier.values());
   }
 
   /** Returns how many further nodes fit in this host's memory. */
@@ -81,26 +86,21 @@ public final class LiveScaling {
   /** Completes once this host's nodes have the change, or throws and changes nothing. */
   CompletableFuture<String> scaleTier(String tierName, int count, List<Report> reports) {
     Tier tier = parseTier(tierName);
-    Topology topology = scenario.topology();
-    if (count < 1 || count > topology.countSlots(tier)) {
+    long maxCount = listHosts(tier).stream().filter(host -> host < membership.countHosts()).count();
+    if (count < 1 || count > maxCount) {
       throw new BadRequestException(
-          "COUNT must be from 1 to %d for the %s tier, got %d"
-              .formatted(topology.countSlots(tier), tierName, count));
+          "COUNT must be from 1 to %d for the %s tier, got %d".formatted(maxCount, tierName, count));
     }
-    reports.forEach(report -> adoptChanges(report.tiers()));
-    TierRanges previous =
-        latestByTier.getOrDefault(tier, new TierRanges(0, tier, getScaler().getHomeRanges(tier)));
-    Set<Integer> owners = selectOwners(previous, count, reports);
-    HashRanges ranges =
-        owners.equals(previous.ranges().listOwners())
-            ? previous.ranges()
-            : previous.ranges().resize(owners);
-    // The time orders the changes of hosts that are cut off from each other.
-    long version = Math.max(previous.version() + 1, System.currentTimeMillis());
+    Set<Integer> owners = selectOwners(tier, count, reports);
+    if (owners.size() < count) {
+      throw new BadRequestException(
+          "the hosts that reply have room for %d %s nodes, got COUNT %d; nothing was changed"
+              .formatted(owners.size(), tierName, count));
+    }
     Map<Integer, String> knownFailures = nodes.cluster().getFailures();
     List<Integer> members =
-        owners.stream().map(index -> topology.getNodeIndex(tier, index)).toList();
-    return applyChange(new TierRanges(version, tier, ranges))
+        owners.stream().map(index -> scenario.topology().getNodeIndex(tier, index)).toList();
+    return setOwners(tier, owners)
         .thenApply(
             done -> {
               nodes.requireNoFailure(members, knownFailures);
@@ -108,54 +108,78 @@ public final class LiveScaling {
             });
   }
 
+  /** Every host runs the autoscalers on the samples of all nodes, but only the first that serves acts. */
+  @Override
+  public CompletableFuture<Void> resizeTier(String key, Tier tier, int count) {
+    return otherHosts
+        .refreshReports()
+        .thenCompose(
+            reports -> {
+              if (reports.stream()
+                  .anyMatch(report -> report.isServing() && report.host() < layout.hostIndex())) {
+                return Futures.getCompleted();
+              }
+              Set<Integer> owners = selectOwners(tier, count, reports);
+              return owners.equals(getLatestChange(tier).ranges().listOwners())
+                  ? Futures.getCompleted()
+                  : setOwners(tier, owners);
+            });
+  }
+
+  @Override
+  public OptionalInt findCount(Tier tier) {
+    return OptionalInt.of(getLatestChange(tier).ranges().listOwners().size());
+  }
+
+  /** Applies the resizes that this host has saved, or heard of during its start. */
+  CompletableFuture<Void> startScaling() {
+    isStarted = true;
+    return Futures.runAll(membership.listChanges(), this::applyChange);
+  }
+
   /** Applies those of {@code changes} that are newer than this host's. */
   void adoptChanges(List<TierRanges> changes) {
     for (TierRanges change : changes) {
-      TierRanges latest = latestByTier.get(change.tier());
-      if ((latest == null || change.isNewerThan(latest))
-          && change.ranges().listOwners().last() < scenario.topology().countSlots(change.tier())) {
+      if (membership.mergeChange(change) && isStarted) {
         var unused = applyChange(change);
       }
     }
   }
 
-  private CompletableFuture<Void> applyChange(TierRanges change) {
-    latestByTier.put(change.tier(), change);
-    return actions.resizeTier(actionIndexes.getAsInt(), change.tier(), change.ranges());
+  private CompletableFuture<Void> setOwners(Tier tier, Set<Integer> owners) {
+    TierRanges previous = getLatestChange(tier);
+    HashRanges ranges =
+        owners.equals(previous.ranges().listOwners())
+            ? previous.ranges()
+            : previous.ranges().resize(owners);
+    // The time orders the changes of hosts that are cut off from each other.
+    TierRanges change =
+        new TierRanges(Math.max(previous.version() + 1, System.currentTimeMillis()), tier, ranges);
+    membership.mergeChange(change);
+    return applyChange(change);
   }
 
-  /** Removes the nodes of silent hosts first, and adds nodes only on hosts that have room. */
-  private Set<Integer> selectOwners(TierRanges previous, int count, List<Report> reports) {
+  private CompletableFuture<Void> applyChange(TierRanges change) {
+    return CompletableFuture.allOf(
+        membership.saveMembership(),
+        actions.resizeTier(actionIndexes.getAsInt(), change.tier(), change.ranges()));
+  }
+
+  private TierRanges getLatestChange(Tier tier) {
+    return membership
+        .findChange(tier)
+        .orElseGet(() -> new TierRanges(0, tier, getScaler().getHomeRanges(tier)));
+  }
+
+  private Set<Integer> selectOwners(Tier tier, int count, List<Report> reports) {
+    reports.forEach(report -> adoptChanges(report.tiers()));
     Map<Integer, Integer> freeSlotsByHost = new HashMap<>();
     freeSlotsByHost.put(layout.hostIndex(), countFreeSlots());
     reports.stream()
         .filter(Report::isServing)
         .forEach(report -> freeSlotsByHost.put(report.host(), report.freeSlotCount()));
-
-    Tier tier = previous.tier();
-    Set<Integer> owners = previous.ranges().listOwners();
-    owners.stream()
-        .sorted(
-            Comparator.comparing(
-                    (Integer index) -> freeSlotsByHost.containsKey(getHost(tier, index)))
-                .thenComparing(Comparator.reverseOrder()))
-        .limit(Math.max(0, owners.size() - count))
-        .toList()
-        .forEach(owners::remove);
-    for (int index = 0;
-        index < scenario.topology().countSlots(tier) && owners.size() < count;
-        index++) {
-      int host = getHost(tier, index);
-      if (freeSlotsByHost.getOrDefault(host, 0) > 0 && owners.add(index)) {
-        freeSlotsByHost.merge(host, -1, Integer::sum);
-      }
-    }
-    if (owners.size() < count) {
-      throw new BadRequestException(
-          "the hosts that reply have room for %d %s nodes, got COUNT %d; nothing was changed"
-              .formatted(owners.size(), tier.getName(), count));
-    }
-    return owners;
+    return new OwnerSelector(listHosts(tier), layout.hostCount(), freeSlotsByHost)
+        .selectOwners(getLatestChange(tier).ranges().listOwners(), count);
   }
 
   private Tier parseTier(String name) {
@@ -173,8 +197,9 @@ public final class LiveScaling {
     return tier;
   }
 
-  private int getHost(Tier tier, int tierIndex) {
-    return layout.hostsByNode().get(scenario.topology().getNodeIndex(tier, tierIndex));
+  /** Returns the host of each slot of {@code tier}. */
+  private List<Integer> listHosts(Tier tier) {
+    return scenario.topology().listSlots(tier).stream().map(layout.hostsByNode()::get).toList();
   }
 
   private ClusterScaler getScaler() {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.services.settings.Topology;
@@ -47,7 +48,7 @@ final class NetworkedHosts implements OtherHosts {
   /** A report that was made after {@code requestNanos}, however long it was then under way. */
   private record ReceivedReport(Report report, long requestNanos) {}
 
-  private final HostList hosts;
+  private final LiveMembership membership;
   private final Topology topology;
   private final ClusterLayout layout;
   private final ProcessGroup group;
@@ -58,11 +59,14 @@ final class NetworkedHosts implements OtherHosts {
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
+
+  private @Nullable String hostConflict;
+
   private boolean acceptsRequests;
   private volatile boolean isChainServing;
 
   NetworkedHosts(
-      HostList hosts,
+      LiveMembership membership,
       Topology topology,
       ClusterLayout layout,
       ProcessGroup group,
@@ -72,7 +76,8 @@ final class NetworkedHosts implements OtherHosts {
     this.repairs = repairs;
     this.markFile = markFile;
     this.nodesWithFiles = nodesWithFiles;
-    this.hosts = hosts;
+    this.membership = membership;
+    HostList hosts = membership.getHosts();
     this.topology = topology;
     this.layout = layout;
     this.group = group;
@@ -83,7 +88,8 @@ final class NetworkedHosts implements OtherHosts {
             hosts,
             layout.token(),
             HostMessage.class,
-            message -> message.checkBounds(hosts, originalHosts));
+            message -> message.checkBounds(membership.getHosts(), originalHosts));
+    membership.addHostListener(links::addHosts);
   }
 
   @Override
@@ -133,11 +139,17 @@ final class NetworkedHosts implements OtherHosts {
             group.getLoop(),
             () ->
                 isChainServing
-                    || ((!reportsByHost.isEmpty() || layout.hostCount() == 1)
+                    || hostConflict != null
+                    || ((!reportsByHost.isEmpty() || membership.countHosts() == 1)
                         && IntStream.range(0, topology.storeShards())
                             .flatMap(this::streamOtherReplicas)
                             .allMatch(node -> findReport(node).isPresent())))
         .thenApply(known -> reportsByHost.values().stream().map(ReceivedReport::report).toList());
+  }
+
+  @Override
+  public Optional<String> findHostConflict() {
+    return Optional.ofNullable(hostConflict);
   }
 
   @Override
@@ -225,12 +237,12 @@ final class NetworkedHosts implements OtherHosts {
 
   @Override
   public List<String> describeHosts(Predicate<Integer> hasNode) {
-    return IntStream.range(0, layout.hostCount())
+    return IntStream.range(0, membership.countHosts())
         .mapToObj(
             host ->
                 "%s%s: %s"
                     .formatted(
-                        hosts.describeHost(host),
+                        membership.getHosts().describeHost(host),
                         host == layout.hostIndex() || isReplying(host) ? "" : " does not reply",
                         layout.listSlots(host).stream()
                             .filter(hasNode)
@@ -310,7 +322,7 @@ final class NetworkedHosts implements OtherHosts {
         lines.append(
             result.isSuccess()
                 ? result.text()
-                : "%s: %s%n".formatted(hosts.describeHost(host), result.text()));
+                : "%s: %s%n".formatted(membership.getHosts().describeHost(host), result.text()));
       }
     }
     if (!isSuccess) {
@@ -322,7 +334,7 @@ final class NetworkedHosts implements OtherHosts {
   private String describeAbsence(int host) {
     return "%s did not confirm: %s"
         .formatted(
-            hosts.describeHost(host),
+            membership.getHosts().describeHost(host),
             isReplying(host) && !isServing(host) ? "it is still starting" : "no reply");
   }
 
@@ -366,7 +378,8 @@ final class NetworkedHosts implements OtherHosts {
         markFile.getObservedMarks(),
         awaitedFaultIds,
         repairs.getReport(),
-        console.getScaling().listChanges(),
+        membership.listChanges(),
+        membership.getHosts().listAddedEntries(),
         console.getScaling().countFreeSlots());
   }
 
@@ -374,15 +387,7 @@ final class NetworkedHosts implements OtherHosts {
     for (int host : links.listOtherHosts()) {
       var unused =
           requestReport(host)
-              .thenAccept(
-                  report ->
-                      report
-                          .filter(received -> acceptsRequests)
-                          .ifPresent(
-                              received -> {
-                                var unusedNotes = console.adoptControls(received.controls());
-                                console.getScaling().adoptChanges(received.tiers());
-                              }));
+              .thenAccept(report -> report.ifPresent(received -> adoptState(console, received)));
       if (!isReplying(host)) {
         removeSamples(host, List.of());
       }
@@ -390,13 +395,25 @@ final class NetworkedHosts implements OtherHosts {
     group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> pollHosts(console));
   }
 
+  private void adoptState(ClusterConsole console, Report report) {
+    console.getScaling().adoptChanges(report.tiers());
+    if (acceptsRequests) {
+      var unusedNotes = console.adoptControls(report.controls());
+    }
+  }
+
   private CompletableFuture<Optional<Report>> requestReport(int host) {
     long requestNanos = group.getLoop().nanoTime();
     return links
-        .callHost(host, new HostMessage.GetReport(), REPORT_TIMEOUT)
+        .callHost(host, new HostMessage.GetReport(membership.getHosts().listAddedEntries()), REPORT_TIMEOUT)
         .thenApply(
             reply -> {
               if (reply.orElse(null) instanceof Report report && report.host() == host) {
+                Optional<String> contradiction = membership.mergeAddedHosts(report.addedHosts());
+                if (contradiction.isPresent()) {
+                  hostConflict = contradiction.get();
+                  return Optional.empty();
+                }
                 receiveReport(report, requestNanos);
                 return Optional.of(report);
               }
@@ -406,7 +423,9 @@ final class NetworkedHosts implements OtherHosts {
 
   private CompletableFuture<HostMessage> handleMessage(
       ClusterConsole console, HostMessage message) {
-    if (message instanceof HostMessage.GetReport) {
+    if (message instanceof HostMessage.GetReport request) {
+      // A host whose list contradicts this one's learns that from the report.
+      membership.mergeAddedHosts(request.addedHosts());
       return CompletableFuture.completedFuture(createReport(console));
     }
     if (message instanceof FileVerification request) {
@@ -437,14 +456,14 @@ final class NetworkedHosts implements OtherHosts {
 
   private void receiveReport(Report report, long requestNanos) {
     reportsByHost.put(report.host(), new ReceivedReport(report, requestNanos));
+    if (report.isServing()) {
+      isChainServing = true;
+    }
     // The repairs in a directory of another chain must not move the replicas of this one.
     if (markFile.getMarks().findContradiction(report.marks()).isEmpty()) {
       repairs.receiveReport(report.host(), report.repairs());
     }
     markFile.receiveReport(report);
-    if (report.isServing()) {
-      isChainServing = true;
-    }
     removeSamples(report.host(), report.nodes().stream().map(NodeReport::node).toList());
     for (NodeReport node : report.nodes()) {
       // The host may not have heard yet that a repair has moved the node.

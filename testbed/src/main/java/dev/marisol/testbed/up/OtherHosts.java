@@ -30,6 +30,11 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /** Returns how the added hosts in a report have contradicted this host's, if they have. */
+  default Optional<String> findHostConflict() {
+    return Optional.empty();
+  }
+
   /** Completes with a line for each host or node that switches later, or fails if a node died. */
   default CompletableFuture<String> forwardControls(
       HostMessage.Controls controls, Duration timeout) {

@@ -39,6 +39,9 @@ record StartCheck(
   }
 
   private CompletableFuture<Optional<String>> findRefusal(List<Report> reports) {
+    if (otherHosts.findHostConflict().isPresent()) {
+      return CompletableFuture.completedFuture(otherHosts.findHostConflict());
+    }
     for (Report report : reports) {
       Optional<Integer> shard = markFile.getMarks().findContradiction(report.marks());
       if (shard.isPresent()) {

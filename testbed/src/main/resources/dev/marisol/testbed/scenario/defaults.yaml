@@ -9,7 +9,7 @@ recovery_window: 60s
 scale: 1.0
 cpu_scale: null            # the scale
 
-topology: {gateways: 4, booking_nodes: 8, cache_nodes: 16, store_shards: 5, replicas: 3}
+topology: {gateways: 4, booking_nodes: 8, cache_nodes: 16, store_shards: 5, replicas: 3, spare_factor: 1}
 inventory: {trains: 1400, days: 120, seats: 600}
 
 workload:

@@ -123,6 +123,35 @@ class HostListTest {
     }
   }
 
+  @Test
+  void addedHostChangesNothingOfTheOriginalOnes() {
+    Topology topology = new Topology(2, 3, 4, 2, 3).withMaxCounts(tier -> 10);
+    Topology reserved = topology.withMaxCounts(tier -> 10 + HostList.RESERVED_SLOT_COUNT);
+    HostList fixed = HostList.parseEntries(List.of("a@x", "b@y", "c@z"), 0, 1, 10000, "::", TOKEN);
+    HostList original = fixed.withOriginalCount(3);
+    HostList grown = original.mergeAddedEntries(List.of("d@x", "e@w"));
+
+    assertThat(grown.deriveToken("up")).isEqualTo(original.deriveToken("up"));
+    assertThat(grown.assignNodes(reserved))
+        .isEqualTo(original.assignNodes(reserved))
+        .startsWith(
+            fixed.assignNodes(topology).subList(0, topology.countNodes()).toArray(Integer[]::new));
+    assertThat(grown.mergeAddedEntries(List.of("d@x"))).isEqualTo(grown);
+    List<Integer> hostsByNode = grown.assignNodes(reserved);
+    assertThat(
+            IntStream.range(0, reserved.countSlots())
+                .filter(node -> hostsByNode.get(node) < 5)
+                .mapToObj(node -> grown.getAddress(reserved, node, hostsByNode.get(node))))
+        .hasSize(topology.countSlots() + 2 * 3 * 4)
+        .doesNotHaveDuplicates();
+    assertThatThrownBy(() -> grown.mergeAddedEntries(List.of("e@w")))
+        .hasMessageContaining("must begin with");
+    assertThatThrownBy(() -> original.mergeAddedEntries(List.of("b@x")))
+        .hasMessageContaining("an address of its own");
+    assertThatThrownBy(() -> original.mergeAddedEntries(List.of("d")))
+        .hasMessageContaining("NAME@ZONE");
+  }
+
   private static HostList createList(List<String> names, int basePort) {
     return HostList.parseEntries(names, 0, 1, basePort, "0.0.0.0", TOKEN);
   }

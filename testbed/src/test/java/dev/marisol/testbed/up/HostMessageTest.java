@@ -56,7 +56,9 @@ class HostMessageTest {
                     ChainMembership.createInitial(new Topology(1, 1, 2, 1, 1))
                         .cacheNodes()
                         .ranges())),
+            List.of("d"),
             3),
+        new HostMessage.GetReport(List.of("d")),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }
