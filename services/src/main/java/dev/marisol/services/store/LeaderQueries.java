@@ -52,6 +52,7 @@ final class LeaderQueries {
   private final CommitLatencyEstimator commitLatency;
   private final ReadBarrier barrier;
   private final BookingBatcher<Query> batcher;
+  private final ServiceStage.RestorableWork.Factory queryFactory = Query::new;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
@@ -110,7 +111,7 @@ final class LeaderQueries {
       original.addResponder(responder);
       return;
     }
-    Query query = new Query(request, context, responder);
+    Query query = new Query(request, context, responder, barrier.getNextRound());
     if (query.exceedsReplicationQueue()
         || query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
       stage.shedWork(context, query);
@@ -122,7 +123,7 @@ final class LeaderQueries {
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ false);
-    stage.submitOverhead(Operation.POLL, context, new Query(poll, context, responder));
+    stage.submitOverhead(Operation.POLL, context, new Query(poll, context, responder, barrier.getNextRound()));
   }
 
   void transferLeadership(int successor) {
@@ -258,20 +259,41 @@ final class LeaderQueries {
     }
   }
 
-  private final class Query implements ServiceStage.Work, ReadBarrier.Read {
+  private final class Query implements ServiceStage.RestorableWork, ReadBarrier.Read {
     private final Message request;
     private final RequestContext context;
     private final Deadline deadline;
-    private long round = barrier.getNextRound();
+    private long round;
     private Responder responder;
     private @Nullable LongConsumer onServiceFinished;
     private boolean isAnswered;
 
-    Query(Message request, RequestContext context, Responder responder) {
+    Query(Message request, RequestContext context, Responder responder, long round) {
+      this.round = round;
       this.context = context;
       this.deadline = context.deadline();
       this.request = request;
       this.responder = responder;
+    }
+
+    @Override
+    public Factory getFactory() {
+      return queryFactory;
+    }
+
+    @Override
+    public Message getRequest() {
+      return request;
+    }
+
+    @Override
+    public Responder getResponder() {
+      return responder;
+    }
+
+    @Override
+    public long getState() {
+      return round;
     }
 
     @Override

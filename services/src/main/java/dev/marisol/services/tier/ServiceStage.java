@@ -30,6 +30,24 @@ public interface ServiceStage {
     void onRefused(Refusal refusal);
   }
 
+  /** Work that a long queue may take apart, and replace by an equal one when its turn comes. */
+  interface RestorableWork extends Work {
+    /** Creates work from the parts of earlier work. One instance serves many requests. */
+    @FunctionalInterface
+    interface Factory {
+      Work restoreWork(Message request, RequestContext context, Responder responder, long state);
+    }
+
+    Factory getFactory();
+
+    Message getRequest();
+
+    Responder getResponder();
+
+    /** Returns what the work holds besides its request, context and responder. */
+    long getState();
+  }
+
   void submit(Message request, RequestContext context, Work work);
 
   /** Refuses work for a reason that the stage does not know, at the cost of any other refusal. */

@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.services.tier.JobQueue.Job;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
@@ -56,10 +57,6 @@ public final class WorkerStage implements NodeStage {
     public void onRefused(Refusal refusal) {}
   }
 
-  /** {@code cost} is in mean service times. */
-  private record Job(
-      Work work, RequestContext context, Ticket ticket, double cost, long arrivalNanos) {}
-
   /**
    * An overhead job keeps the {@code ticket} of its worker's last query, so that admission measures
    * the capacity that is left for queries.
@@ -77,7 +74,7 @@ public final class WorkerStage implements NodeStage {
   private final double meanServiceNanos;
   private final long queueTimeoutNanos;
   private final CostModel costs;
-  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final JobQueue queue;
 
   /** Polls, measurements and refusals that have a cost. They go before {@link #queue}. */
   private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
@@ -97,6 +94,7 @@ public final class WorkerStage implements NodeStage {
       DeadlinePolicy deadlines,
       Metrics metrics) {
     this.loop = loop;
+    this.queue = new JobQueue(loop);
     this.clock = clock;
     this.random = random;
     this.admission = admission;

@@ -80,9 +80,9 @@ final class RunCommand implements Callable<Integer> {
     var unused = jobsOption.getJobCount();
     ScenarioDocument loaded = scenarioOptions.loadDocument();
     ScenarioDocument document =
-        simulated || hostOptions != null
-            ? loaded
-            : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
+        hostOptions != null
+            ? HostOptions.addSpares(loaded)
+            : simulated ? loaded : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
     document.describeRateCsv().ifPresent(out::println);
     List<PlannedRun> runs = planRuns(document);
     CpuCosts cpuCosts =
