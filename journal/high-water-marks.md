@@ -34,8 +34,29 @@ An option of `up` would stay in a service file and disable the check for good. D
 `marisol restore` is a separate command, and writes a time that voids earlier marks on every host. It also replaces the earlier override for a shard without files,
 which was to delete `data-layout.json` and create a directory.
 
-**What stays open.** Replicas report every 100 ms and the file is saved every 200 ms, so after a crash of `up` the mark is that much behind. Syncing it before each acknowledgement would close the gap,
-at the cost of a second sync per booking. On SIGTERM, `up` ends its gateways and then asks each replica for its mark ([a fixed wait had no effect](outside-check-of-saved-bookings.md)). The checks for missing files remain, since a directory of an earlier release has no marks until its first start,
+## Marks that are exact after a crash
+
+Replicas first reported their marks every 100 ms, and `up` saved them every 200 ms. After a crash the mark was 64 bookings behind in one run, and directories that lacked only those were served.
+A clean stop needed its own protocol ([a fixed wait had no effect](outside-check-of-saved-bookings.md)).
+
+| option | result |
+|---|---|
+| Sync the mark before each acknowledgement | Rejected on paper. It adds a third sync to each commit, in series |
+| Write it to the pipe before each acknowledgement | Rejected on paper. What is in the pipe is lost with `up` |
+| A memory-mapped file | Rejected on paper. A user who copies over it, or a full disk, kills the replica with SIGBUS |
+| **Each replica overwrites a 32-byte file before it publishes a batch's results** | Chosen. The page cache outlives every process. `up` reads these files at a start, before it launches a replica, and every 200 ms |
+
+That deleted the mark event, the command that asked for it, and the protocol of the stop. The file is opened for each write, so deleting it does not end the marks silently.
+`up` deletes the files once the JSON file has their marks, so that afterwards they hold only what this start has observed. A power loss of the leader's host still loses the last 0.2 to 0.5 s.
+
+## A host with the marks of a copy
+
+A host whose directory had run by itself kept its higher marks after its data was moved away. Its replica caught up, and when it was elected it neither served nor gave up its role.
+Now a replica that lacks its mark refuses to be measured, which also keeps `failover` from choosing it, and a refused leader transfers to a follower that answers.
+Handing over blindly was rejected: if all directories are old, the terms would rise without end, and after 256 of them the shard's id is gone.
+After 2 s beside a serving leader, the replica reports the mismatch. Until the operator acts, a host that starts still adopts those marks.
+
+The checks for missing files remain, since a directory of an earlier release has no marks until its first start,
 and they refuse before anything is written.
 
-**Tests.** `HighWaterMarksIT`, `ChainMarksTest`.
+**Tests.** `HighWaterMarksIT`, `ChainMarksTest`, `MarkGuardTest`.

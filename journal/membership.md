@@ -82,14 +82,28 @@ version wins. Sending only the count was rejected: a host that missed one change
 A spare has a fixed host. Moving a spare off a lost host would need an agreement on its address, while skipping it needs none. So the members of a
 tier are a set, and their names may have gaps.
 
+## A host at a new address
+
+The host list is part of the token, and fixes the ports and the host of every slot. So the list of the first start stays as it is, and `--added-hosts` follows it.
+A new host names itself in its first request for a report. The list only grows, so the longer one wins.
+
+| where a new host's nodes go | result |
+|---|---|
+| Each resize says which host each slot is on | Rejected on paper. A host that missed a change finds a running slot on another host, and must stop and start it in step with the others |
+| **The last 64 slots of each tier belong to the next 16 hosts, four each** | Chosen. The host of a slot is still a function of its index, and only the address arrives late |
+
+Replicas needed nothing but a longer list of zones, since a generation already names its host. Two hosts that join with one index at the same moment can each convince some hosts, so they must join one at a time.
+
+## The autoscaler with `up --hosts`
+
+Every host runs it on the samples of all nodes, and a host drops its decision if a lower one serves. Electing one host that measures would lose the pending start delay and the scale-in window with that host.
+Between resizes, each takes the tier's real count, so a dropped or short resize is asked for again.
+
+## A run that has lost a host
+
+It had one slot for each node that it could add, so it stayed short by those of the lost host. More slots change the index of every later spare, and parsed faults hold indexes.
+So they are a key of the scenario, `topology.spare_factor`, which `--hosts` raises to 2, and which reaches the generators with the scenario's text.
+
 ## Not built
 
-- **A run that has lost a host** has only as many spares as its largest count, so a tier stays short by the spares of that host. Give the run's topology
-  `count / (hosts - 1)` further spares per tier. The generators read the topology from the scenario's text, so `GeneratorLaunch` must carry the spares too.
-- **A host at a new address** cannot join: the host list is part of the token, and fixes the ports. The steps are: derive the token from the secret and the scenario alone;
-  let `--hosts` of the new host be the old list plus itself, with ports that do not depend on the list's length; send the list as one more value
-  whose highest version wins; add the new host to `HostLinks` and to `RepairSettings`; and give `TierRanges` the host of each added node, which
-  the runners pass on with `SetAddress` as they do for replicas.
-- **The autoscaler with `up --hosts`** needs one decider. The lowest host that replies has every node's samples, and could call `LiveScaling.scaleTier`.
-- **Sizes across restarts of `up`.** Write the `TierRanges` beside `repairs.json`.
 - **`search` draws no drains or resizes**, since a further fault type would change the incident of every seed. Draw them from a separate random stream, behind an option.

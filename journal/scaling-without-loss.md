@@ -55,7 +55,8 @@ flush of all caches it lost 21,726 requests, against 21,223 without the change.
 A near cache may hold a quarter of the entries that the cache nodes report for its range, and keeps the highest report. During a move both
 nodes report the copied entries, so the quota would have risen with every step. It is now carried over in proportion to the node's share of the
 hashes, and reports are ignored for 1 s after a change of the cache tier. In one run on three hosts the near caches still ended 12% above the quarter
-after overlapping drains. The likely cause is a report that arrived before its booking node had the new version; that was not traced.
+after overlapping drains. That is one step of a slow start, an eighth, so a report must have reached a booking node before the new version did.
+A cache node now reports no count for 1 s after a sibling has copied to it, which does not depend on who has which version.
 
 ## Stopping a gateway
 

@@ -23,6 +23,20 @@ Each row adds one change. The figures are requests lost in seeds 1 to 12 of `Sto
 | Sync in a task and not a timer, so that output is written first. Output was not what waited | 2,716 |
 | Let the follower wait for the batch. A heartbeat ended its wait, and the standby did not know of the slow disk | 1,509 |
 
-## Open
+## New arrivals broke it again
 
-11 of 24 seeds lose nothing, and the others up to 49 requests. In those that were traced, most were shed after a predicted wait of about 135 ms for a worker, at a store that also serves a hedge of every booking.
+With other draws, seed 1 lost 549 requests, and only 10 of 24 seeds lost nothing. A trace of every sync and refusal showed four causes.
+
+| change | why | seeds of 24 without loss | worst |
+|---|---|--:|--:|
+| None | | 10 | 549 |
+| These three together: | | 17 | 27 |
+| After its first slow sync, a follower waits up to 50 ms for the next batch | The fault reached it one entry before the leader, and it stayed one sync behind. Waiting after every sync makes its cycle longer than the leader's. Only new entries end the wait, which was the flaw of the earlier attempt | | |
+| With slow syncs, the last commit of a batch predicts the next, and not the longest | One entry that missed a follower's sync took 830 ms, and a whole cycle was shed for it | | |
+| The wait for a worker counts whole syncs | The phase is known while syncs follow each other. The worst phase was assumed | | |
+| With `coalescing`, an attempt joins the pending commit of its request | Each booking came three times, which filled the workers: 250 entries per sync | 24, and 60 of 60 | 0 |
+
+An attempt joins only once the first has left its worker, so a hedge still overtakes a slow service.
+
+The same draws showed that a partition of the whole shard broke `shed_latency` in 22 of 24 seeds. When the leader stepped down, its callers held their calls until their next search, which had backed off to over 100 ms.
+A step-down now restarts the search, and 24 of 24 pass.

@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.controls.NanoClock;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
@@ -54,8 +55,8 @@ public final class AvailabilityCache {
   }
 
   /**
-   * Returns the number of entries, or 0 while it includes copies that their sender holds too. Callers
-   * on other hosts may not know of that move yet, and would size their near caches by both.
+   * Returns the number of entries, or 0 while it includes copies that their sender holds too.
+   * Callers on other hosts may not know of that move yet, and would size their near caches by both.
    */
   public int reportEntryCount() {
     return clock.nanoTime() < countValidFromNanos ? 0 : table.countRows();

@@ -123,7 +123,8 @@ final class LeaderQueries {
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ false);
-    stage.submitOverhead(Operation.POLL, context, new Query(poll, context, responder, barrier.getNextRound()));
+    stage.submitOverhead(
+        Operation.POLL, context, new Query(poll, context, responder, barrier.getNextRound()));
   }
 
   void transferLeadership(int successor) {

@@ -13,9 +13,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The FIFO queue of a {@link WorkerStage}. A collapse keeps up to a million jobs for seconds, and the
- * collector would copy the nine objects of each. So behind the first {@link #MAX_PLAIN_COUNT}, a read
- * is kept as primitive values in a reused chunk. See journal/store-at-a-million-requests.md.
+ * The FIFO queue of a {@link WorkerStage}. A collapse keeps up to a million jobs for seconds, and
+ * the collector would copy the nine objects of each. So behind the first {@link #MAX_PLAIN_COUNT},
+ * a read is kept as primitive values in a reused chunk. See journal/store-at-a-million-requests.md.
  */
 final class JobQueue {
   static final int MAX_PLAIN_COUNT = 1024;

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.services.tier.JobQueue.Job;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
@@ -12,6 +11,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.settings.Operation;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
+import dev.marisol.services.tier.JobQueue.Job;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -1,14 +1,14 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.testbed.scenario.ScenarioDocument;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostAddressCheck;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.cluster;
 
-import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeAddress;
@@ -19,6 +18,7 @@ import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.MachineSizing;
@@ -149,7 +149,9 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     return layout.listSlots(layout.hostIndex());
   }
 
-  /** Tells every process the addresses of the reserved slots of the added hosts in {@code hosts}. */
+  /**
+   * Tells every process the addresses of the reserved slots of the added hosts in {@code hosts}.
+   */
   public void addHosts(HostList hosts) {
     for (int host = hosts.originalCount(); host < hosts.names().size(); host++) {
       for (int node : layout.listSlots(host)) {

@@ -73,7 +73,9 @@ public final class RestoredRepairs {
         group.getRecorder().getLatestSamples());
   }
 
-  /** Lets {@code coordinator} use the hosts that {@code newHosts} adds. Called on its event loop. */
+  /**
+   * Lets {@code coordinator} use the hosts that {@code newHosts} adds. Called on its event loop.
+   */
   public void addHosts(HostList newHosts, RepairCoordinator coordinator) {
     hosts = newHosts;
     settings = newHosts.createRepairSettings(settings.topology(), settings.delay());

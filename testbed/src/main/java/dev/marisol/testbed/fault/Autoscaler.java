@@ -1,6 +1,5 @@
 package dev.marisol.testbed.fault;
 
-import java.util.OptionalInt;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -206,7 +206,9 @@ public final class Autoscaler {
   private void requestResize(String key, int count, long timeNanos) {
     requestedCount = count;
     pendingResizeCount++;
-    runAfter(sleepUntil(timeNanos), () -> runAfter(resizer.resizeTier(key, tier, count), () -> pendingResizeCount--));
+    runAfter(
+        sleepUntil(timeNanos),
+        () -> runAfter(resizer.resizeTier(key, tier, count), () -> pendingResizeCount--));
   }
 
   private CompletableFuture<Void> sleepUntil(long timeNanos) {

@@ -1,7 +1,5 @@
 package dev.marisol.testbed.hosts;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.marisol.node.process.NodeAddress;
@@ -14,6 +12,8 @@ import dev.marisol.testbed.repair.ReplicaLocations;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -155,7 +155,9 @@ public record HostList(
     Topology original = removeReservedSlots(topology);
     List<Integer> originalHosts =
         zones.isEmpty()
-            ? IntStream.range(0, original.countSlots()).mapToObj(node -> node % originalCount).toList()
+            ? IntStream.range(0, original.countSlots())
+                .mapToObj(node -> node % originalCount)
+                .toList()
             : new ZonePlacement(original, zones.subList(0, originalCount)).assignNodes();
     return IntStream.range(0, topology.countSlots())
         .mapToObj(
@@ -254,7 +256,8 @@ public record HostList(
   /** Returns the index of {@code node} among its tier's reserved slots, or a negative number. */
   private int getReservedIndex(Topology topology, int node) {
     return acceptsHosts && topology.isSpare(node)
-        ? topology.getTierIndex(node) - (topology.countSlots(topology.getTier(node)) - RESERVED_SLOT_COUNT)
+        ? topology.getTierIndex(node)
+            - (topology.countSlots(topology.getTier(node)) - RESERVED_SLOT_COUNT)
         : -1;
   }
 
@@ -266,7 +269,8 @@ public record HostList(
 
   private List<String> listEntries() {
     return IntStream.range(0, names.size())
-        .mapToObj(host -> zones.isEmpty() ? names.get(host) : names.get(host) + "@" + zones.get(host))
+        .mapToObj(
+            host -> zones.isEmpty() ? names.get(host) : names.get(host) + "@" + zones.get(host))
         .toList();
   }
 
@@ -302,7 +306,11 @@ public record HostList(
 
   String deriveToken(String purpose) {
     String input =
-        String.join("\0", token, listEntries().subList(0, originalCount) + "/" + generatorHostCount, purpose);
+        String.join(
+            "\0",
+            token,
+            listEntries().subList(0, originalCount) + "/" + generatorHostCount,
+            purpose);
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8)));

@@ -37,7 +37,10 @@ final class ScalingReader {
 
   private ScalingReader() {}
 
-  /** Returns {@code topology} with {@code spare_factor} spares for each further node that {@code root} can start. */
+  /**
+   * Returns {@code topology} with {@code spare_factor} spares for each further node that {@code
+   * root} can start.
+   */
   static Topology addSpares(Field root, Topology topology) {
     Topology result = topology;
     for (CountKey key : listCountKeys(root)) {
@@ -56,7 +59,8 @@ final class ScalingReader {
     int factor = root.get("topology").get("spare_factor").readInt(1, MAX_SPARE_FACTOR);
     return topology.withMaxCounts(
         tier ->
-            topology.countNodes(tier) + factor * (exact.countSlots(tier) - topology.countNodes(tier)));
+            topology.countNodes(tier)
+                + factor * (exact.countSlots(tier) - topology.countNodes(tier)));
   }
 
   private static List<CountKey> listCountKeys(Field root) {

@@ -66,7 +66,9 @@ final class ClusterConsole {
             injector);
     faults = new LiveFaults(scenario, nodes, otherHosts);
     actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
-    scaling = new LiveScaling(scenario, layout, nodes, actions, () -> nextActionIndex++, membership, otherHosts);
+    scaling =
+        new LiveScaling(
+            scenario, layout, nodes, actions, () -> nextActionIndex++, membership, otherHosts);
   }
 
   LiveScaling getScaling() {
@@ -164,7 +166,8 @@ final class ClusterConsole {
                 () ->
                     new BadRequestException(
                         "HOST must be from host-0 to %s, got %s"
-                            .formatted(Fault.formatHost(membership.countHosts() - 1), change.host())));
+                            .formatted(
+                                Fault.formatHost(membership.countHosts() - 1), change.host())));
     try {
       repairs.setRetired(host, change.isRetired());
     } catch (IllegalArgumentException refusal) {

@@ -103,7 +103,8 @@ public final class InteractiveCluster {
             new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         group.replaceShutdownHook(shutdownHook);
         try {
-          startCluster(directory, data, markFile, layout, ports, group, cluster, repairs, membership);
+          startCluster(
+              directory, data, markFile, layout, ports, group, cluster, repairs, membership);
           group.runOnLoop(CompletableFuture::new);
         } finally {
           removeShutdownHook(shutdownHook);
@@ -118,7 +119,8 @@ public final class InteractiveCluster {
       return listed.mergeAddedEntries(saved.addedHosts());
     } catch (IllegalArgumentException contradiction) {
       throw new BadRequestException(
-          path.resolve(MembershipFile.FILE_NAME) + ": " + contradiction.getMessage(), contradiction);
+          path.resolve(MembershipFile.FILE_NAME) + ": " + contradiction.getMessage(),
+          contradiction);
     }
   }
 
@@ -162,7 +164,16 @@ public final class InteractiveCluster {
             markFile::getMarks);
     ClusterConsole console =
         new ClusterConsole(
-            scenario, controls, layout, group, cluster, injector, conflicts, repairs, membership, otherHosts);
+            scenario,
+            controls,
+            layout,
+            group,
+            cluster,
+            injector,
+            conflicts,
+            repairs,
+            membership,
+            otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
@@ -220,7 +231,7 @@ public final class InteractiveCluster {
                   HostGroup.SINGLE_HOST,
                   group.getRecorder().getLatestSamples(),
                   injector.getScaler(),
- console.getScaling())
+                  console.getScaling())
               .forEach(autoscaler -> autoscaler.start(group.getLoop().nanoTime()));
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);

@@ -1,34 +1,32 @@
 package dev.marisol.testbed.up;
 
-import dev.marisol.testbed.fault.Futures;
-import dev.marisol.testbed.fault.Autoscaler;
-import java.util.OptionalInt;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.HashRanges;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.fault.ActionExecutor;
+import dev.marisol.testbed.fault.Autoscaler;
 import dev.marisol.testbed.fault.ClusterScaler;
+import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.TierRanges;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /**
- * Carries out {@code marisol scale} and the resizes of autoscalers. The host that gets the command chooses the tier's nodes among
- * the hosts that reply, and puts the result in its reports. Every host adopts the newest that it
- * hears of, so a change needs no particular host, and one that was cut off catches up. Confined to
- * the event loop.
+ * Carries out {@code marisol scale} and the resizes of autoscalers. The host that gets the command
+ * chooses the tier's nodes among the hosts that reply, and puts the result in its reports. Every
+ * host adopts the newest that it hears of, so a change needs no particular host, and one that was
+ * cut off catches up. Confined to the event loop.
  */
 public final class LiveScaling implements Autoscaler.Resizer {
   /** A tier can grow to this multiple of its initial count, and at least to {@link #MIN_LIMIT}. */
@@ -66,14 +64,18 @@ public final class LiveScaling implements Autoscaler.Resizer {
     this.actionIndexes = actionIndexes;
   }
 
-  /** Returns {@code scenario} with the spares that the command may start, and {@code reservedCount} more in each tier. */
+  /**
+   * Returns {@code scenario} with the spares that the command may start, and {@code reservedCount}
+   * more in each tier.
+   */
   public static Scenario addSpares(Scenario scenario, int reservedCount) {
     Topology topology = scenario.topology();
     return scenario.withSpares(
         tier -> {
           int count = topology.countNodes(tier);
           int limit = Math.max(MIN_LIMIT, MAX_GROWTH_FACTOR * count);
-          return Math.max(topology.countSlots(tier), Math.min(limit, count + MAX_SPARE_COUNT)) + reservedCount;
+          return Math.max(topology.countSlots(tier), Math.min(limit, count + MAX_SPARE_COUNT))
+              + reservedCount;
         });
   }
 
@@ -89,7 +91,8 @@ public final class LiveScaling implements Autoscaler.Resizer {
     long maxCount = listHosts(tier).stream().filter(host -> host < membership.countHosts()).count();
     if (count < 1 || count > maxCount) {
       throw new BadRequestException(
-          "COUNT must be from 1 to %d for the %s tier, got %d".formatted(maxCount, tierName, count));
+          "COUNT must be from 1 to %d for the %s tier, got %d"
+              .formatted(maxCount, tierName, count));
     }
     Set<Integer> owners = selectOwners(tier, count, reports);
     if (owners.size() < count) {
@@ -108,7 +111,10 @@ public final class LiveScaling implements Autoscaler.Resizer {
             });
   }
 
-  /** Every host runs the autoscalers on the samples of all nodes, but only the first that serves acts. */
+  /**
+   * Every host runs the autoscalers on the samples of all nodes, but only the first that serves
+   * acts.
+   */
   @Override
   public CompletableFuture<Void> resizeTier(String key, Tier tier, int count) {
     return otherHosts

@@ -35,11 +35,14 @@ record MembershipFile(int formatVersion, List<String> addedHosts, List<Resize> r
     resizes = List.copyOf(resizes);
   }
 
-  static MembershipFile create(List<String> addedHosts, Topology topology, List<TierRanges> changes) {
+  static MembershipFile create(
+      List<String> addedHosts, Topology topology, List<TierRanges> changes) {
     return new MembershipFile(
         FORMAT_VERSION,
         addedHosts,
-        changes.stream().map(change -> new Resize(topology.countNodes(change.tier()), change)).toList());
+        changes.stream()
+            .map(change -> new Resize(topology.countNodes(change.tier()), change))
+            .toList());
   }
 
   /** Returns an empty membership if {@code directory} has no such file. */

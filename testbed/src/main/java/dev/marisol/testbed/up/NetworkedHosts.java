@@ -1,6 +1,5 @@
 package dev.marisol.testbed.up;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.services.settings.Topology;
@@ -33,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the samples of every node with every host, so that each can show the whole chain and find
@@ -405,7 +405,10 @@ final class NetworkedHosts implements OtherHosts {
   private CompletableFuture<Optional<Report>> requestReport(int host) {
     long requestNanos = group.getLoop().nanoTime();
     return links
-        .callHost(host, new HostMessage.GetReport(membership.getHosts().listAddedEntries()), REPORT_TIMEOUT)
+        .callHost(
+            host,
+            new HostMessage.GetReport(membership.getHosts().listAddedEntries()),
+            REPORT_TIMEOUT)
         .thenApply(
             reply -> {
               if (reply.orElse(null) instanceof Report report && report.host() == host) {

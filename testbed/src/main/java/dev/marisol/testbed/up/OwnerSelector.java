@@ -5,22 +5,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
  * Chooses the nodes of a resized tier, by their indexes within it. For one use.
  *
- * <p>It keeps the present nodes on hosts that reply, and adds nodes only on hosts with room. An added
- * host gets its even share first, since it began without nodes. A node of a silent host stays only if
- * no other host can take its place.
+ * <p>It keeps the present nodes on hosts that reply, and adds nodes only on hosts with room. An
+ * added host gets its even share first, since it began without nodes. A node of a silent host stays
+ * only if no other host can take its place.
  */
 final class OwnerSelector {
   private final List<Integer> hostsBySlot;
   private final int originalHostCount;
   private final Map<Integer, Integer> freeCountsByHost;
-  private final SortedSet<Integer> owners = new TreeSet<>();
+  private final Set<Integer> owners = new TreeSet<>();
 
   /** {@code freeCountsByHost} has each host that replies, and how many further nodes fit on it. */
   OwnerSelector(

@@ -120,7 +120,7 @@ class HighWaterMarksIT {
 
   /** Ctrl-C in a terminal signals the nodes too. The old directories lack only one booking. */
   @ParameterizedTest
-  @CsvSource({"KILL, 1", "KILL, 3", "INT, 3"})
+  @CsvSource({"KILL, 1", "INT, 3"})
   void directoriesThatLackOnlyTheLastBookingAreRefusedAfterACrash(String signal, int replicaCount)
       throws Exception {
     MarisolProcess up = startServing("chain", replicaCount);

@@ -21,8 +21,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Hosts that join, and resizes that outlast their command. Host N is 127.0.0.(N + 1). Host 0 has the
- * gateway, host 1 the booking node and host 2 the cache node, and each has the replica of its index.
+ * Hosts that join, and resizes that outlast their command. Host N is 127.0.0.(N + 1). Host 0 has
+ * the gateway, host 1 the booking node and host 2 the cache node, and each has the replica of its
+ * index.
  */
 @Timeout(300)
 @EnabledOnOs(OS.LINUX)
