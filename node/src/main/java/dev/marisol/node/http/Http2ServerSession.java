@@ -162,6 +162,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   @Override
+  public boolean isWaiting(int streamId) {
+    return plainStreams.contains(streamId) || streams.find(streamId) != null;
+  }
+
+  @Override
   public void sendReadResponse(int streamId, Response response) {
     int byteCount = response.body().length;
     if (channel.isOpen() && streams.canSendAtOnce(byteCount) && plainStreams.remove(streamId)) {
@@ -217,8 +222,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   /**
-   * Decodes a HEADERS frame that is a whole request, as every read is, and gives any other frame to
-   * Netty's reader. That only ever gets whole frames, so it holds no state in between.
+   * Decodes a HEADERS frame that is a whole request, as every read is, and a valid reset. It gives
+   * any other frame to Netty's reader. That only ever gets whole frames, so it holds no state in
+   * between.
    */
   @Override
   void readFrames(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
@@ -244,9 +250,13 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       if (type == Http2FrameTypes.RST_STREAM
           && length == Integer.BYTES
           && !expectsContinuation
-          && plainStreams.remove(streamId)) {
+          && streamId != 0
+          && streamId <= streams.getLastStreamId()) {
         hasCompletedInput = true;
-        input.skipBytes(FRAME_HEADER_LENGTH + length);
+        long errorCode = input.skipBytes(FRAME_HEADER_LENGTH).readUnsignedInt();
+        if (!plainStreams.remove(streamId)) {
+          closeAfterReset(streamId, errorCode);
+        }
         continue;
       }
       restoreExchange(streamId);
@@ -420,7 +430,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private void deferRead(PlainRead read, long startNanos, int streamId) {
     loop.execute(
         () -> {
-          if (plainStreams.contains(streamId) || streams.find(streamId) != null) {
+          if (isWaiting(streamId)) {
             dispatcher.dispatchRead(read, startNanos, streamId);
           }
         });

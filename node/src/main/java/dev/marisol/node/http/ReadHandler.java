@@ -25,6 +25,9 @@ interface ReadHandler {
 
     boolean isHttp1();
 
+    /** Returns false once the client has reset the stream, which then needs no real response. */
+    boolean isWaiting(int streamId);
+
     void sendResponse(int streamId, Response response);
   }
 

@@ -105,6 +105,11 @@ final class RequestDispatcher implements ReadHandler.Origin {
   }
 
   @Override
+  public boolean isWaiting(int streamId) {
+    return connection.getSession().isWaiting(streamId);
+  }
+
+  @Override
   public void sendResponse(int streamId, Response response) {
     if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
       sendResponse(response, late -> connection.getSession().sendReadResponse(streamId, late));

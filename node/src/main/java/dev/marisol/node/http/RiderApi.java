@@ -214,7 +214,12 @@ public final class RiderApi implements HttpHandler {
       @Override
       public void reply(Message reply) {
         if (origin != null) {
-          sendResponse(origin, encodeReadReply(key, reply, startNanos));
+          // In a collapse most riders have left, and any response is discarded.
+          sendResponse(
+              origin,
+              origin.isWaiting(streamId)
+                  ? encodeReadReply(key, reply, startNanos)
+                  : ReplyProblem.LOCAL_SHED_RESPONSE);
           freeReads.release(this);
         }
       }

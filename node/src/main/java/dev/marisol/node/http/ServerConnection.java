@@ -55,6 +55,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     /** Called after a backlog, of up to {@code ageNanos}, that may have filled the socket. */
     default void onOverflowDrained(long ageNanos) {}
 
+    /** Returns false if the client has cancelled the {@link PlainRead} of {@code streamId}. */
+    default boolean isWaiting(int streamId) {
+      return true;
+    }
+
     /** Sends the response to a {@link PlainRead} of this session. */
     void sendReadResponse(int streamId, Response response);
 
