@@ -8,15 +8,14 @@ import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection between nodes. It carries packets with a 4-byte length prefix: a {@link
  * Handshake}, then frames. Invalid input closes the connection.
  */
-final class NettyConnection extends ByteToMessageDecoder implements Connection {
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   /** The {@code remoteIndex} of an accepted connection before its handshake. */
   static final int UNKNOWN_REMOTE = Integer.MIN_VALUE;
 
@@ -37,6 +36,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final ConnectionLifecycle lifecycle;
   private final boolean isClient;
   private int remoteIndex;
+
+  /** The start of a packet whose end has not arrived, or null. */
+  private @Nullable ByteBuf partialPacket;
 
   /** Null once the handshake is complete. */
   private Handshake.@Nullable Exchange exchange;
@@ -78,23 +80,61 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     Sockets.closeOnException(endpoint.loop(), channel, cause);
   }
 
+  /** Decodes in the loop's receive buffer, and copies only a packet that spans two reads. */
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    super.channelRead(context, message);
-    PartialInput.trimBuffer(internalBuffer());
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (partialPacket != null) {
+        completePacket(partialPacket, input);
+      }
+      readPackets(input);
+      if (input.isReadable() && channel.isOpen()) {
+        partialPacket = channel.alloc().directBuffer(input.readableBytes()).writeBytes(input);
+      }
+    } finally {
+      input.release();
+    }
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
-    while (channel.isOpen() && input.readableBytes() >= Integer.BYTES) {
-      int length = input.getInt(input.readerIndex());
-      checkLength(length, lifecycle.isOpen() ? MAX_FRAME_BYTES : Handshake.MAX_BYTES);
-      if (input.readableBytes() - Integer.BYTES < length) {
-        return;
-      }
-      endpoint.loop().recordInput();
-      readPacket(input.skipBytes(Integer.BYTES), length);
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releasePartialPacket();
+  }
+
+  private void completePacket(ByteBuf packet, ByteBuf input) {
+    while (input.isReadable() && countMissingBytes(packet) > 0) {
+      packet.writeBytes(input, Math.min(input.readableBytes(), countMissingBytes(packet)));
     }
+    if (countMissingBytes(packet) == 0) {
+      readPackets(packet);
+      releasePartialPacket();
+    }
+  }
+
+  private void releasePartialPacket() {
+    if (partialPacket != null) {
+      partialPacket.release();
+      partialPacket = null;
+    }
+  }
+
+  private void readPackets(ByteBuf input) {
+    while (channel.isOpen() && countMissingBytes(input) <= 0) {
+      endpoint.loop().recordInput();
+      readPacket(input, input.readInt());
+    }
+  }
+
+  /** Returns what the first packet of {@code input} lacks, or else its length prefix. */
+  private int countMissingBytes(ByteBuf input) {
+    int bodyBytes = input.readableBytes() - Integer.BYTES;
+    if (bodyBytes < 0) {
+      return -bodyBytes;
+    }
+    int length = input.getInt(input.readerIndex());
+    checkLength(length, lifecycle.isOpen() ? MAX_FRAME_BYTES : Handshake.MAX_BYTES);
+    return length - bodyBytes;
   }
 
   /** Narrows {@code input} to the packet, which costs less than reading through a slice. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -108,6 +109,17 @@ class NettyTransportTest {
     loop.runAndWait(server.connection::close);
     client.expectEvents("reply", "closed");
     server.expectEvents("closed");
+  }
+
+  /** One write is read in parts that end within a frame, some of them within its length prefix. */
+  @Test
+  void deliversFramesThatSpanTwoReads() throws Exception {
+    openConnection();
+    String[] texts =
+        new SplittableRandom(1).ints(300_000, 0, 20).mapToObj("x"::repeat).toArray(String[]::new);
+    loop.runAndWait(
+        () -> List.of(texts).forEach(text -> client.connection.send(createFrame(text))));
+    server.expectEvents(texts);
   }
 
   @Test

@@ -65,13 +65,24 @@ public final class ProtocolCodec implements MessageCodec {
     }
   }
 
+  // Nearly all messages have these formats. The JIT inlines a constant, but not an array's element.
+  private static final Format<SeatSnapshot> SNAPSHOT =
+      new Format<>(SeatSnapshot.class, ProtocolCodec::writeSnapshot, ProtocolCodec::readSnapshot);
+  private static final Format<ReadAvailability> READ =
+      new Format<>(
+          ReadAvailability.class,
+          (message, output) -> output.writeInt(message.key()).writeFloat(message.edgeShare()),
+          input -> new ReadAvailability(input.readInt(), input.readFloat()));
+  private static final Format<Refusal> REFUSAL =
+      new Format<>(
+          Refusal.class,
+          (message, output) -> output.writeByte(Arrays.binarySearch(REFUSALS, message)),
+          input -> REFUSALS[input.readByte()]);
+
   /** A format's index is its tag. The most frequent messages come first. */
   private static final Format<?>[] FORMATS = {
-    new Format<>(SeatSnapshot.class, ProtocolCodec::writeSnapshot, ProtocolCodec::readSnapshot),
-    new Format<>(
-        ReadAvailability.class,
-        (message, output) -> output.writeInt(message.key()).writeFloat(message.edgeShare()),
-        input -> new ReadAvailability(input.readInt(), input.readFloat())),
+    SNAPSHOT,
+    READ,
     new Format<>(
         Get.class,
         (message, output) -> output.writeInt(message.key()),
@@ -102,10 +113,7 @@ public final class ProtocolCodec implements MessageCodec {
                 input.readLong(),
                 input.readLong(),
                 input.readLong())),
-    new Format<>(
-        Refusal.class,
-        (message, output) -> output.writeByte(Arrays.binarySearch(REFUSALS, message)),
-        input -> REFUSALS[input.readByte()]),
+    REFUSAL,
     new Format<>(
         BookSeat.class,
         (message, output) ->
@@ -270,21 +278,43 @@ public final class ProtocolCodec implements MessageCodec {
         input -> new RoutedRefusal(REFUSALS[input.readByte()], readList(input, input::readInt))),
   };
 
+  private static final int SNAPSHOT_TAG = findTag(SeatSnapshot.class);
+  private static final int READ_TAG = findTag(ReadAvailability.class);
+  private static final int REFUSAL_TAG = findTag(Refusal.class);
+
   @Override
   public void encode(Message message, ByteBuf output) {
+    if (message instanceof ReadAvailability read) {
+      READ.writer().accept(read, output.writeByte(READ_TAG));
+    } else if (message instanceof SeatSnapshot snapshot) {
+      SNAPSHOT.writer().accept(snapshot, output.writeByte(SNAPSHOT_TAG));
+    } else if (message instanceof Refusal refusal) {
+      REFUSAL.writer().accept(refusal, output.writeByte(REFUSAL_TAG));
+    } else {
+      int tag = findTag(message.getClass());
+      FORMATS[tag].write(message, output.writeByte(tag));
+    }
+  }
+
+  private static int findTag(Class<? extends Message> type) {
     for (int tag = 0; tag < FORMATS.length; tag++) {
-      if (FORMATS[tag].type() == message.getClass()) {
-        FORMATS[tag].write(message, output.writeByte(tag));
-        return;
+      if (FORMATS[tag].type() == type) {
+        return tag;
       }
     }
-    throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
+    throw new IllegalArgumentException("no wire format for " + type.getName());
   }
 
   @Override
   public Message decode(ByteBuf input) {
     int tag = input.readUnsignedByte();
-    if (tag >= FORMATS.length) {
+    if (tag == READ_TAG) {
+      return READ.reader().apply(input);
+    } else if (tag == SNAPSHOT_TAG) {
+      return SNAPSHOT.reader().apply(input);
+    } else if (tag == REFUSAL_TAG) {
+      return REFUSAL.reader().apply(input);
+    } else if (tag >= FORMATS.length) {
       throw new IllegalArgumentException("unknown message tag " + tag);
     }
     return FORMATS[tag].reader().apply(input);
