@@ -14,6 +14,12 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   private static final double IDLE_CORES_PER_NODE = 0.005;
   private static final double WORK_SECONDS_PER_REQUEST = 115e-6;
 
+  /** Above this rate, every node runs optimized code on large batches, and its queues are bounded. */
+  private static final double MAX_UNBATCHED_RATE = 45_000;
+
+  private static final double BATCHED_SECONDS_PER_REQUEST = 20e-6;
+  private static final long BATCHED_BYTES_PER_REQUEST_RATE = 15_000;
+
   /** What HTTP/1.1 adds in the generator and the gateway, with a connection for each attempt. */
   private static final double HTTP1_SECONDS_PER_REQUEST = 200e-6;
 
@@ -75,11 +81,16 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
     double stormRate =
         scenario.booking().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE ? rate : 0;
     double http1Rate = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1 ? rate : 0;
+    double unbatchedShare = Math.min(1, MAX_UNBATCHED_RATE / rate);
+    double workSeconds =
+        unbatchedShare * WORK_SECONDS_PER_REQUEST + (1 - unbatchedShare) * BATCHED_SECONDS_PER_REQUEST;
+    double openBytes =
+        unbatchedShare * BYTES_PER_REQUEST_RATE + (1 - unbatchedShare) * BATCHED_BYTES_PER_REQUEST_RATE;
     double busyCores =
         nodeCount * IDLE_CORES_PER_NODE
             + http1Rate * HTTP1_SECONDS_PER_REQUEST
             + stormRate * STORM_SECONDS_PER_REQUEST
-            + readEquivalents * WORK_SECONDS_PER_REQUEST
+            + readEquivalents * workSeconds
             + Math.min(readEquivalents * wakeUpSeconds, nodeCount * MAX_WAKE_UP_CORES_PER_NODE);
     int queueingNodeCount = scenario.topology().gateways() + scenario.topology().bookingNodes();
     double garbageBytes =
@@ -91,7 +102,7 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
         processBytes,
         processBytes
             + Math.round(
-                rate * BYTES_PER_REQUEST_RATE
+                rate * openBytes
                     + Math.max(garbageBytes, stormRate * STORM_BYTES_PER_REQUEST_RATE)));
   }
 
