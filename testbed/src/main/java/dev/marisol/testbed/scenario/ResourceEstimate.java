@@ -14,7 +14,9 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   private static final double IDLE_CORES_PER_NODE = 0.005;
   private static final double WORK_SECONDS_PER_REQUEST = 115e-6;
 
-  /** Above this rate, every node runs optimized code on large batches, and its queues are bounded. */
+  /**
+   * Above this rate, every node runs optimized code on large batches, and its queues are bounded.
+   */
   private static final double MAX_UNBATCHED_RATE = 45_000;
 
   private static final double BATCHED_SECONDS_PER_REQUEST = 20e-6;
@@ -83,9 +85,11 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
     double http1Rate = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1 ? rate : 0;
     double unbatchedShare = Math.min(1, MAX_UNBATCHED_RATE / rate);
     double workSeconds =
-        unbatchedShare * WORK_SECONDS_PER_REQUEST + (1 - unbatchedShare) * BATCHED_SECONDS_PER_REQUEST;
+        unbatchedShare * WORK_SECONDS_PER_REQUEST
+            + (1 - unbatchedShare) * BATCHED_SECONDS_PER_REQUEST;
     double openBytes =
-        unbatchedShare * BYTES_PER_REQUEST_RATE + (1 - unbatchedShare) * BATCHED_BYTES_PER_REQUEST_RATE;
+        unbatchedShare * BYTES_PER_REQUEST_RATE
+            + (1 - unbatchedShare) * BATCHED_BYTES_PER_REQUEST_RATE;
     double busyCores =
         nodeCount * IDLE_CORES_PER_NODE
             + http1Rate * HTTP1_SECONDS_PER_REQUEST
