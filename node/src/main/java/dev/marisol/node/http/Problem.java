@@ -31,8 +31,18 @@ public enum Problem {
   OUTCOME_UNKNOWN(504);
 
   static final AsciiString CONTENT_TYPE = AsciiString.cached("application/problem+json");
-  private static final AsciiString RETRY_AFTER_SECONDS =
-      AsciiString.cached(Long.toString(NANOSECONDS.toSeconds(Refusal.RETRY_AFTER_NANOS)));
+
+  // Responses share these maps, so that the caches of encoded heads compare them by identity.
+  private static final Map<AsciiString, CharSequence> HEADERS =
+      Map.of(
+          HttpHeaderNames.CONTENT_TYPE,
+          CONTENT_TYPE,
+          HttpHeaderNames.CACHE_CONTROL,
+          HttpHeaderValues.NO_STORE);
+  private static final Map<AsciiString, CharSequence> REFUSAL_HEADERS =
+      addHeader(
+          HttpHeaderNames.RETRY_AFTER,
+          AsciiString.cached(Long.toString(NANOSECONDS.toSeconds(Refusal.RETRY_AFTER_NANOS))));
 
   private final int statusCode;
 
@@ -49,7 +59,8 @@ public enum Problem {
   }
 
   Response createResponse(String detail, JsonObject.MemberWriter extensions) {
-    return createResponse(detail, extensions, new HashMap<>());
+    boolean isRefusal = statusCode == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
+    return createResponse(detail, extensions, isRefusal ? REFUSAL_HEADERS : HEADERS);
   }
 
   /** Returns the 405 response of a resource that supports {@code allowedMethods}. */
@@ -57,17 +68,18 @@ public enum Problem {
     return METHOD_NOT_ALLOWED.createResponse(
         "method must be one of " + allowedMethods,
         json -> {},
-        new HashMap<>(Map.of(HttpHeaderNames.ALLOW, allowedMethods)));
+        addHeader(HttpHeaderNames.ALLOW, allowedMethods));
+  }
+
+  private static Map<AsciiString, CharSequence> addHeader(AsciiString name, CharSequence value) {
+    Map<AsciiString, CharSequence> headers = new HashMap<>(HEADERS);
+    headers.put(name, value);
+    return Map.copyOf(headers);
   }
 
   private Response createResponse(
       String detail, JsonObject.MemberWriter extensions, Map<AsciiString, CharSequence> headers) {
     HttpResponseStatus status = HttpResponseStatus.valueOf(statusCode);
-    headers.put(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
-    headers.put(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
-      headers.put(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
-    }
     byte[] body =
         JsonObject.write(
             json -> {
@@ -77,6 +89,6 @@ public enum Problem {
               json.writeStringField("detail", detail);
               extensions.writeMembers(json);
             });
-    return new Response(status, Map.copyOf(headers), body);
+    return new Response(status, headers, body);
   }
 }

@@ -20,6 +20,11 @@ final class SmallChain {
   }
 
   static ChainSettings createSettings(ControlSet controls, Topology topology) {
+    return createSettings(controls, topology, /* gatewayLoopCount= */ 1);
+  }
+
+  static ChainSettings createSettings(
+      ControlSet controls, Topology topology, int gatewayLoopCount) {
     var calls = new ChainSettings.Calls(MILLISECONDS.toNanos(500), 3, Backoff.NONE);
     var stage = new ChainSettings.Stage(0, MILLISECONDS.toNanos(1), 512, SECONDS.toNanos(10));
     return new ChainSettings(
@@ -29,7 +34,14 @@ final class SmallChain {
         SECONDS.toNanos(1),
         calls,
         calls,
-        stage,
+        new ChainSettings.Stage(
+            0,
+            stage.serviceTimeNanos(),
+            stage.maxConcurrency(),
+            stage.queueTimeoutNanos(),
+            stage.costs(),
+            0,
+            gatewayLoopCount),
         stage,
         stage,
         new ChainSettings.Stage(1000, MILLISECONDS.toNanos(5), 512, SECONDS.toNanos(10)),

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Node processes, driven only through their pipes and ports. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeMainIT {
-  private static final ChainSettings SETTINGS = SmallChain.createSettings(ControlSet.ON);
   private static final int GATEWAY = 0;
   private static final int STORE = 3;
   private static final String BOOKING_PATH = "/v1/trains/1/days/2/bookings/first";
@@ -44,6 +43,7 @@ class NodeMainIT {
   @AutoClose private final PortLease ports = new PortLease();
   private final List<NodeAddress> addresses = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
+  private ChainSettings settings = SmallChain.createSettings(ControlSet.ON);
   @TempDir Path directory;
 
   NodeMainIT() throws IOException {
@@ -150,6 +150,44 @@ class NodeMainIT {
   }
 
   @Test
+  void appliesCommandsToEveryEventLoopAndSumsTheirMetrics() throws Exception {
+    int loopCount = 3;
+    settings = SmallChain.createSettings(ControlSet.ON, settings.topology(), loopCount);
+    startChain();
+    Process gateway = processes.get(GATEWAY);
+    String read = "GET /v1/trains/1/days/2/availability HTTP/1.1\r\n\r\n";
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 2 * loopCount) {
+        sockets.add(connectToGateway());
+      }
+      for (ControlSet controls : List.of(ControlSet.OFF, ControlSet.ON)) {
+        ChainSettings switched =
+            SmallChain.createSettings(controls, settings.topology(), loopCount);
+        applyCommand(gateway, new NodeCommand.SetControls(switched));
+        for (Socket socket : sockets) {
+          while (!exchangeText(socket, read).contains("\"train\":1,\"day\":2")) {
+            Thread.sleep(50);
+          }
+        }
+      }
+
+      applyCommand(gateway, new NodeCommand.SetConditions(NodeConditions.ofErrors(1)));
+      for (Socket socket : sockets) {
+        assertThat(exchangeText(socket, read)).startsWith("HTTP/1.1 503");
+      }
+      int metricsPort = addresses.get(GATEWAY).metricsPort();
+      assertThat(sendRequest(metricsPort, "GET", "/metrics").body())
+          .contains("marisol_errors_total{node=\"gateway-0\",tier=\"gateway\"} 6.0");
+      assertThat(sendRequest(metricsPort, "GET", "/healthz").statusCode()).isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void holdsItsDataDirectoryUntilItsInputEnds() throws Exception {
     Process first = startNode(STORE);
     waitForEvent(first, new NodeEvent.Ready());
@@ -191,8 +229,8 @@ class NodeMainIT {
     List<String> command = new ArrayList<>(List.of(commandPrefix));
     command.addAll(
         JvmCommand.buildNodeCommand(
-            SETTINGS,
-            SETTINGS.topology().getTier(nodeIndex),
+            settings,
+            settings.topology().getTier(nodeIndex),
             1,
             addresses.size(),
             /* isRescued= */ false));
@@ -204,7 +242,7 @@ class NodeMainIT {
     String dataDirectory = directory.resolve("data").toString();
     NodeLaunch launch =
         new NodeLaunch(
-            SETTINGS,
+            settings,
             nodeIndex,
             addresses,
             "127.0.0.1",
@@ -215,6 +253,11 @@ class NodeMainIT {
             List.of(new NodeCommand.SetWarmUp(false)));
     writeLine(process, NodeProtocol.LAUNCH.encode(launch));
     return process;
+  }
+
+  private void applyCommand(Process process, NodeCommand command) throws IOException {
+    writeLine(process, NodeProtocol.COMMANDS.encode(command));
+    waitForEvent(process, new NodeEvent.Confirmed());
   }
 
   private static void writeLine(Process process, String line) throws IOException {
