@@ -1,7 +1,6 @@
 package dev.marisol.runtime.rpc;
 
 import dev.marisol.controls.Deadline;
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Connection;
@@ -13,13 +12,13 @@ import java.util.function.LongSupplier;
 
 /** Passes the requests of accepted connections to a {@link RequestHandler}. */
 public final class RpcServer {
-  private final NanoClock clock;
+  private final EventLoop loop;
   private final RequestHandler handler;
   private final LongSupplier backlogNanos;
 
   /** Creates a server whose replies each carry the current value of {@code backlogNanos}. */
   public RpcServer(EventLoop loop, RequestHandler handler, LongSupplier backlogNanos) {
-    this.clock = loop;
+    this.loop = loop;
     this.handler = handler;
     this.backlogNanos = backlogNanos;
   }
@@ -42,8 +41,9 @@ public final class RpcServer {
         channel.connection().close();
         return;
       }
-      long nowNanos = clock.nanoTime();
-      long delayNanos = transit.estimateDelayNanos(request.sentAtNanos(), nowNanos);
+      long nowNanos = loop.nanoTime();
+      long delayNanos =
+          transit.estimateDelayNanos(request.sentAtNanos(), nowNanos, loop.getLagNanos());
       long sentAtNanos = nowNanos - delayNanos;
       long receivedAtNanos =
           delayNanos > TransitEstimator.MAX_ERROR_NANOS
@@ -55,7 +55,7 @@ public final class RpcServer {
               : sentAtNanos + request.timeoutNanos();
       RequestContext context =
           new RequestContext(
-              Deadline.between(clock, sentAtNanos - request.ageNanos(), deadlineNanos),
+              Deadline.between(loop, sentAtNanos - request.ageNanos(), deadlineNanos),
               new Priority(request.priority()),
               request.retry());
       // The request was sent before nowNanos, so a shifted time is never later than the true one.

@@ -20,11 +20,17 @@ public final class TransitEstimator {
   private long minOffsetNanos = Long.MAX_VALUE;
   private long previousMinOffsetNanos = Long.MAX_VALUE;
 
-  /** Records one frame and returns its transit time beyond that of the fastest recent frame. */
-  public long estimateDelayNanos(long sentAtNanos, long receivedAtNanos) {
+  /**
+   * Records one frame and returns its transit time beyond that of the fastest recent frame.
+   *
+   * @param lagNanos the receiving loop's. No window ends while it lags, or a backlog that stands
+   *     for a minute would be learned as the offset, and its expired requests would be served
+   */
+  public long estimateDelayNanos(long sentAtNanos, long receivedAtNanos, long lagNanos) {
     if (minOffsetNanos == Long.MAX_VALUE
-        || Math.min(sentAtNanos - windowSentAtNanos, receivedAtNanos - windowReceivedAtNanos)
-            > WINDOW_NANOS) {
+        || (lagNanos < MAX_ERROR_NANOS
+            && Math.min(sentAtNanos - windowSentAtNanos, receivedAtNanos - windowReceivedAtNanos)
+                > WINDOW_NANOS)) {
       windowSentAtNanos = sentAtNanos;
       windowReceivedAtNanos = receivedAtNanos;
       previousMinOffsetNanos = minOffsetNanos;

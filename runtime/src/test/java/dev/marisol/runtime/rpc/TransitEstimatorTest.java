@@ -11,6 +11,7 @@ class TransitEstimatorTest {
   private static final long CLOCK_OFFSET_SECONDS = -5000;
 
   private final TransitEstimator estimator = new TransitEstimator();
+  private long lagNanos;
 
   @ParameterizedTest
   @ValueSource(longs = {25, 70, 100, 1000})
@@ -36,9 +37,20 @@ class TransitEstimatorTest {
     assertThat(estimateDelaySeconds(70, 73)).isZero();
   }
 
+  @Test
+  void doesNotLearnTheStandingBacklogOfALaggingLoop() {
+    estimateDelaySeconds(0, 0);
+    lagNanos = SECONDS.toNanos(3);
+    for (long second = 1; second < 200; second++) {
+      assertThat(estimateDelaySeconds(second, second + 3)).isEqualTo(3);
+    }
+  }
+
   private long estimateDelaySeconds(long sentSeconds, long receivedSeconds) {
     return estimator.estimateDelayNanos(
-            SECONDS.toNanos(sentSeconds), SECONDS.toNanos(receivedSeconds + CLOCK_OFFSET_SECONDS))
+            SECONDS.toNanos(sentSeconds),
+            SECONDS.toNanos(receivedSeconds + CLOCK_OFFSET_SECONDS),
+            lagNanos)
         / SECONDS.toNanos(1);
   }
 }
