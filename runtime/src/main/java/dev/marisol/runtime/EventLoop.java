@@ -1,17 +1,19 @@
 package dev.marisol.runtime;
 
 import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.admission.LoopState;
 
 /**
  * A thread of control with a monotonic clock, whose origin differs between processes. Only {@link
  * #execute} is thread-safe.
  */
-public interface EventLoop extends Scheduler {
+public interface EventLoop extends Scheduler, LoopState {
 
   /**
    * Returns the present time, for a measurement within one callback. {@link #nanoTime} may stand
    * still during a callback, though never before the arrival of its input or this reading.
    */
+  @Override
   default long readClock() {
     return nanoTime();
   }
@@ -19,40 +21,32 @@ public interface EventLoop extends Scheduler {
   /** Runs {@code task} on this loop after the current task, in submission order. */
   void execute(Runnable task);
 
-  /** Runs {@code task} as soon as the loop has next read its sockets. */
+  @Override
   default void executeAfterPoll(Runnable task) {
     schedule(0, task);
   }
 
   /**
    * Returns how long the loop was kept from draining its sockets before the current iteration, by
-   * work, a pause or the operating system. Time spent waiting for input does not count.
+   * work, a pause or a shortage of CPU. Time spent waiting for input does not count.
    */
+  @Override
   long getLagNanos();
 
-  /** Returns whether the latest poll left input in a socket. */
+  @Override
   default boolean hasUnreadInput() {
     return false;
   }
 
-  /** Returns how many times the latest poll read from a socket. */
-  default int getSocketReadCount() {
-    return 0;
-  }
+  /**
+   * Sets whether the loop sleeps to stay within its share of a CPU. Initially it does not.
+   *
+   * @param cpuQuota the cores that the loop may use, or 0 if none are declared
+   */
+  default void setPacing(boolean isEnabled, double cpuQuota) {}
 
-  /** Returns the cumulative time that the loop has spent working instead of waiting. */
-  long getBusyNanos();
-
-  /** Sets whether the loop polls less often after repeated stalls, to save CPU. Initially false. */
-  default void setStallBackoff(boolean isEnabled) {}
-
-  /** Returns whether the stall backoff is enabled, and the loop has lately stalled repeatedly. */
-  default boolean isThrottled() {
-    return false;
-  }
-
-  /** Returns the cumulative time that the loop has slept for its stall backoff. */
-  default long getBackoffNanos() {
+  /** Returns the cumulative time that the loop has slept to stay within its share of a CPU. */
+  default long getPacedNanos() {
     return 0;
   }
 }

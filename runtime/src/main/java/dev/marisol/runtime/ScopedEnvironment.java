@@ -83,8 +83,13 @@ public final class ScopedEnvironment {
     }
 
     @Override
-    public void setStallBackoff(boolean isEnabled) {
-      parent.setStallBackoff(isEnabled);
+    public void setPacing(boolean isEnabled, double cpuQuota) {
+      parent.setPacing(isEnabled, cpuQuota);
+    }
+
+    @Override
+    public double getCpuShare() {
+      return parent.getCpuShare();
     }
 
     @Override
@@ -93,8 +98,8 @@ public final class ScopedEnvironment {
     }
 
     @Override
-    public long getBackoffNanos() {
-      return parent.getBackoffNanos();
+    public long getPacedNanos() {
+      return parent.getPacedNanos();
     }
   }
 

@@ -3,14 +3,9 @@ package dev.marisol.controls.admission;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * Admission for the CPU of an event loop.
@@ -28,8 +23,21 @@ public final class EventLoopQueue {
   /** Decoding a slice's requests and handling their replies takes several times as long. */
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
 
-  /** A throttled loop runs for a few milliseconds at a time, which must fit several iterations. */
-  private static final long THROTTLED_SLICE_NANOS = MICROSECONDS.toNanos(150);
+  /**
+   * On a share of a CPU, a slice and the work that it causes use the share of this time. A longer
+   * cycle wastes less CPU on wake-ups, and delays refusals.
+   */
+  private static final long PACED_CYCLE_NANOS = MILLISECONDS.toNanos(15);
+
+  /** The bounds of such a slice. The lower one is of the cycle's CPU time. */
+  private static final double MIN_PACED_SLICE_SHARE = 0.1;
+
+  private static final long MAX_PACED_SLICE_NANOS = MILLISECONDS.toNanos(2);
+
+  /** The most by which one cycle changes the length of the next slice. */
+  private static final double MIN_SLICE_FACTOR = 0.5;
+
+  private static final double MAX_SLICE_FACTOR = 1.5;
 
   /**
    * With many connections their system calls fill the iteration, and would leave a fixed slice no
@@ -68,14 +76,9 @@ public final class EventLoopQueue {
   /** The time constant of the drain rate, and the most that a pause counts as. */
   private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-  private final NanoClock clock;
-  private final LongSupplier lagNanos;
-  private final BooleanSupplier hasUnreadInput;
-  private final Executor nextIteration;
+  private final LoopState loop;
   private final QueueDelayLimit limit;
   private final long maxOtherWaitNanos;
-  private final IntSupplier socketReadCount;
-  private final BooleanSupplier isThrottled;
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
@@ -83,6 +86,8 @@ public final class EventLoopQueue {
   private boolean isCatchingUp;
   private int maxOtherLength = MAX_LENGTH;
 
+  private long sliceNanos = SLICE_NANOS;
+  private long sliceStartBusyNanos;
   private long lastSliceEndNanos;
   private double recentNanos;
   private double recentTaskCount;
@@ -105,56 +110,19 @@ public final class EventLoopQueue {
   /**
    * Creates an empty queue.
    *
-   * @param lagNanos how long the input of the current iteration may have waited for the loop
-   * @param hasUnreadInput whether the latest poll left input in a socket
-   * @param nextIteration runs a task after the loop has next read its sockets, without waiting
+   * @param maxOtherWaitNanos the wait after which a request that is not critical is of no use
    */
-  public EventLoopQueue(
-      NanoClock clock,
-      LongSupplier lagNanos,
-      BooleanSupplier hasUnreadInput,
-      Executor nextIteration,
-      QueueDelayLimit limit) {
-    this(
-        clock,
-        lagNanos,
-        hasUnreadInput,
-        nextIteration,
-        limit,
-        Long.MAX_VALUE,
-        () -> 0,
-        () -> false);
-  }
-
-  /**
-   * The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}, the
-   * latest poll has read {@code socketReadCount} sockets, and {@code isThrottled} tells whether the
-   * loop stalls repeatedly.
-   */
-  public EventLoopQueue(
-      NanoClock clock,
-      LongSupplier lagNanos,
-      BooleanSupplier hasUnreadInput,
-      Executor nextIteration,
-      QueueDelayLimit limit,
-      long maxOtherWaitNanos,
-      IntSupplier socketReadCount,
-      BooleanSupplier isThrottled) {
-    this.isThrottled = isThrottled;
-    this.socketReadCount = socketReadCount;
-    this.maxOtherWaitNanos = maxOtherWaitNanos;
-    this.clock = clock;
-    this.lagNanos = lagNanos;
-    this.hasUnreadInput = hasUnreadInput;
-    this.nextIteration = nextIteration;
+  public EventLoopQueue(LoopState loop, QueueDelayLimit limit, long maxOtherWaitNanos) {
+    this.loop = loop;
     this.limit = limit;
-    overloadEndNanos = clock.nanoTime();
+    this.maxOtherWaitNanos = maxOtherWaitNanos;
+    overloadEndNanos = loop.readClock();
     manySocketsEndNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
   public boolean isSaturated() {
-    return isDraining || lagNanos.getAsLong() > MAX_NORMAL_LAG_NANOS;
+    return isDraining || loop.getLagNanos() > MAX_NORMAL_LAG_NANOS;
   }
 
   /** Returns the predicted wait of a request that is not critical. */
@@ -209,13 +177,13 @@ public final class EventLoopQueue {
   private void beginDraining() {
     isDraining = true;
     isCatchingUp = true;
-    lastSliceEndNanos = clock.nanoTime();
-    nextIteration.execute(iterationTask);
+    lastSliceEndNanos = loop.readClock();
+    loop.executeAfterPoll(iterationTask);
   }
 
   private boolean isPaced() {
-    long nowNanos = clock.nanoTime();
-    return isThrottled.getAsBoolean()
+    long nowNanos = loop.readClock();
+    return loop.isThrottled()
         && nowNanos - overloadEndNanos < 0
         && nowNanos - manySocketsEndNanos >= 0;
   }
@@ -231,13 +199,13 @@ public final class EventLoopQueue {
   }
 
   private void endIteration() {
-    boolean isBehind = hasUnreadInput.getAsBoolean();
-    if (!isBehind || clock.nanoTime() - lastSliceEndNanos > MAX_SLICE_GAP_NANOS) {
+    boolean isBehind = loop.hasUnreadInput();
+    if (!isBehind || loop.readClock() - lastSliceEndNanos > MAX_SLICE_GAP_NANOS) {
       runSlice(isBehind);
     }
     isDraining = isBehind || hasTasks();
     if (isDraining) {
-      nextIteration.execute(iterationTask);
+      loop.executeAfterPoll(iterationTask);
     } else {
       recentNanos = 0;
       recentTaskCount = 0;
@@ -249,25 +217,27 @@ public final class EventLoopQueue {
   }
 
   private void runSlice(boolean isBehind) {
-    long startNanos = clock.nanoTime();
-    int minTaskCount = MIN_TASKS_PER_READ * (socketReadCount.getAsInt() - READS_PER_SLICE);
-    long sliceNanos = isThrottled.getAsBoolean() ? THROTTLED_SLICE_NANOS : SLICE_NANOS;
+    long startNanos = loop.readClock();
+    int minTaskCount = MIN_TASKS_PER_READ * (loop.getSocketReadCount() - READS_PER_SLICE);
+    sliceNanos = loop.getCpuShare() < 1 ? computePacedSliceNanos() : SLICE_NANOS;
     int taskCount = 0;
     while (hasTasks()) {
       (criticalTasks.isEmpty() ? otherTasks : criticalTasks).remove().run();
       if (++taskCount % TASKS_PER_CLOCK_READING == 0
-          && clock.nanoTime() - startNanos > sliceNanos
+          && loop.readClock() - startNanos > sliceNanos
           && taskCount >= minTaskCount) {
         break;
       }
     }
-    long nowNanos = clock.nanoTime();
+    long nowNanos = loop.readClock();
     long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
     lastSliceEndNanos = nowNanos;
     // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
     // backlog does not.
     double sampleNanos =
-        (double) (isCatchingUp ? Math.min(elapsedNanos, nowNanos - startNanos) : elapsedNanos);
+        isCatchingUp
+            ? (double) Math.min(elapsedNanos, nowNanos - startNanos) / loop.getCpuShare()
+            : (double) elapsedNanos;
     isCatchingUp &= isBehind;
     double decay = StrictMath.exp(-sampleNanos / RATE_WINDOW_NANOS);
     recentNanos = decay * recentNanos + sampleNanos;
@@ -286,6 +256,20 @@ public final class EventLoopQueue {
     long maxSlotCount = isPaced() ? pacedSlotCount : Long.MAX_VALUE;
     slotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT));
     retrySlotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT.asRetry()));
+  }
+
+  /** Scales the last slice by the square root of its cycle's budget over what that cycle used. */
+  private long computePacedSliceNanos() {
+    double budgetNanos = loop.getCpuShare() * PACED_CYCLE_NANOS;
+    long usedNanos = loop.getBusyNanos() - sliceStartBusyNanos;
+    sliceStartBusyNanos += usedNanos;
+    double factor = Math.sqrt(budgetNanos / (double) Math.max(1, usedNanos));
+    double scaledNanos =
+        isCatchingUp
+            ? budgetNanos / 4
+            : (double) sliceNanos * Math.max(MIN_SLICE_FACTOR, Math.min(MAX_SLICE_FACTOR, factor));
+    double maxNanos = Math.min(budgetNanos, (double) MAX_PACED_SLICE_NANOS);
+    return (long) Math.max(MIN_PACED_SLICE_SHARE * budgetNanos, Math.min(scaledNanos, maxNanos));
   }
 
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */

@@ -25,8 +25,14 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
    */
   private static final long MAX_HEDGED_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
-  /** Of the bound on refusals. The rest is for one more attempt, and for the way back. */
-  private static final double LATE_SHARE = 0.4;
+  /** Of the bound on refusals. Two round trips of a slower link would miss it. */
+  private static final double SLOW_LINK_SHARE = 0.4;
+
+  /** Of the bound on refusals. The rest is for the way back to the client. */
+  private static final double REFUSAL_SHARE = 0.7;
+
+  /** The next attempt is predicted to take this many times as long as the last. */
+  private static final double ATTEMPT_MARGIN = 1.2;
 
   /** Creates a filter with the default {@link RetryPolicy}. */
   public RetryFilter(RetryExecutor executor, Protocol<R> protocol) {
@@ -47,7 +53,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
     private volatile @Nullable AttemptListener silentAttempt;
 
     private volatile boolean mayBeLost;
-    private volatile boolean wasRefused;
     private volatile boolean wasForwarded;
     private volatile boolean mayHaveExecuted;
 
@@ -99,7 +104,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
     private final class AttemptListener implements ReplyListener<R> {
       private final CallAttempt<R> attempt;
       private final long startAgeNanos;
-      private final boolean followsRefusal = wasRefused;
       private boolean hasEnded;
 
       AttemptListener(CallAttempt<R> attempt) {
@@ -122,7 +126,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
         if (silent != null && silent.attempt.getIndex() < attempt.getIndex()) {
           silent.abandon();
         }
-        wasRefused = true;
         if (outcome == Outcome.UNKNOWN) {
           mayHaveExecuted = true;
         }
@@ -177,18 +180,16 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       }
 
       /**
-       * Returns whether another refusal would miss the bound: behind a slow link, or behind the
-       * queue that has delayed this one, the second in a row. Once it is missed, only an answer can
-       * help.
+       * Returns whether another refusal would miss the bound, since it would take as long as this
+       * one or cross a slow link. Once the bound is missed, only an answer can help.
        */
       private boolean wouldRefuseLate() {
-        double lateNanos = LATE_SHARE * (double) policy.getRefusalBoundNanos();
+        double boundNanos = (double) policy.getRefusalBoundNanos();
         long ageNanos = call.context().deadline().getElapsedNanos();
-        return next.getRoundTripNanos() > lateNanos
-            || (followsRefusal
-                && ageNanos < policy.getRefusalBoundNanos()
-                && ageNanos > lateNanos
-                && ageNanos - startAgeNanos > lateNanos / 4);
+        double nextAgeNanos =
+            (double) ageNanos + ATTEMPT_MARGIN * (double) (ageNanos - startAgeNanos);
+        return next.getRoundTripNanos() > SLOW_LINK_SHARE * boundNanos
+            || (ageNanos < boundNanos && nextAgeNanos > REFUSAL_SHARE * boundNanos);
       }
     }
   }

@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
  * (expected failures + 2 * attempts that this call has made there)}, where {@code span = scale + 4
  * round trips}. A call leaves its home for a cheaper endpoint with the probability {@code
  * (difference - scale / 5) / span}. So traffic moves in proportion, the more gently the older the
- * reports are, and a partly failing endpoint keeps what the others have no room for.
+ * reports are, and a partly failing endpoint keeps what the others have no room for. A round trip
+ * does not depend on the traffic, so its difference counts against {@code scale} instead.
  *
  * <p>The home belongs to a cell of eight neighbours, and a call leaves that only if none there is
  * healthy. A suspect endpoint is the last resort, and one that is down is never chosen. See
@@ -150,7 +151,11 @@ public final class EndpointSelector {
       // Odds from a few calls differ by chance, so those of the substitute count several times.
       double doubt =
           route.countAttempts(bestIndex) > 0 ? 0 : CHANCE_FACTOR * failureOdds[index].getOdds();
-      if (bestCost - cost > ignoredNanos + (draw + doubt) * getSpanNanos(index)) {
+      double spanNanos = getSpanNanos(index);
+      long savedNanos =
+          candidates[bestIndex].getRoundTripNanos() - candidates[index].getRoundTripNanos();
+      double gainNanos = bestCost - cost + (double) savedNanos * (spanNanos / scaleNanos - 1);
+      if (gainNanos > ignoredNanos + (draw + doubt) * spanNanos) {
         bestIndex = index;
         bestCost = cost;
       }

@@ -25,16 +25,10 @@ class EventLoopQueueTest {
   private long nowNanos;
   private long lagNanos;
   private int socketReadCount = 1;
+  private double cpuShare = 1;
+  private long sleptNanos;
   private final EventLoopQueue queue =
-      new EventLoopQueue(
-          () -> nowNanos,
-          () -> lagNanos,
-          () -> !socket.isEmpty(),
-          tasksAfterPoll::add,
-          QueueDelayLimit.DEFAULT,
-          Long.MAX_VALUE,
-          () -> socketReadCount,
-          () -> false);
+      new EventLoopQueue(new ModelLoop(), QueueDelayLimit.DEFAULT, Long.MAX_VALUE);
   private long nextArrivalNanos;
   private int readCount;
   private int answerCount;
@@ -55,6 +49,21 @@ class EventLoopQueueTest {
     assertThat(criticalRefusalCount).isZero();
   }
 
+  /** The model sleeps after each iteration for as long as its share of the CPU requires. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.02, 0.1, 0.5})
+  void fitsItsSlicesToItsShareOfTheCpu(double share) {
+    cpuShare = share;
+    int capacity = (int) (share * CAPACITY);
+    offerLoad(3 * capacity, 4 * SECOND);
+    answerCount = 0;
+    maxRefusalNanos = 0;
+    offerLoad(3 * capacity, 2 * SECOND);
+
+    assertThat(answerCount).isGreaterThan((int) (0.8 * 2 * capacity));
+    assertThat(maxRefusalNanos).isBetween(1L, 50 * MILLISECOND);
+  }
+
   @Test
   void servesWhatOnePollHasReadFromThousandsOfSockets() {
     runFirstSlice(/* socketCount= */ 2000, /* taskCount= */ 2000);
@@ -71,18 +80,10 @@ class EventLoopQueueTest {
   }
 
   private void runFirstSlice(int socketCount, int taskCount) {
-    var manySockets =
-        new EventLoopQueue(
-            () -> nowNanos,
-            () -> 100 * MILLISECOND,
-            () -> false,
-            tasksAfterPoll::add,
-            QueueDelayLimit.DEFAULT,
-            Long.MAX_VALUE,
-            () -> socketCount,
-            () -> false);
+    socketReadCount = socketCount;
+    lagNanos = 100 * MILLISECOND;
     for (int index = 0; index < taskCount; index++) {
-      manySockets.tryEnqueue(
+      queue.tryEnqueue(
           RequestContext.DEFAULT,
           () -> {
             nowNanos += ANSWER_NANOS;
@@ -162,6 +163,9 @@ class EventLoopQueueTest {
         tasksAfterPoll.remove().run();
       }
       nowNanos += 10_000;
+      long sleepNanos = (long) ((1 / cpuShare - 1) * (double) (nowNanos - startNanos));
+      sleptNanos += sleepNanos;
+      nowNanos += sleepNanos;
       lagNanos = (socket.isEmpty() ? 0 : lagNanos) + nowNanos - startNanos;
     }
   }
@@ -191,5 +195,42 @@ class EventLoopQueueTest {
   private void recordRefusal(long arrivalNanos) {
     refusalCount++;
     maxRefusalNanos = Math.max(maxRefusalNanos, nowNanos - arrivalNanos);
+  }
+
+  private final class ModelLoop implements LoopState {
+    @Override
+    public long readClock() {
+      return nowNanos;
+    }
+
+    @Override
+    public void executeAfterPoll(Runnable task) {
+      tasksAfterPoll.add(task);
+    }
+
+    @Override
+    public long getLagNanos() {
+      return lagNanos;
+    }
+
+    @Override
+    public boolean hasUnreadInput() {
+      return !socket.isEmpty();
+    }
+
+    @Override
+    public long getBusyNanos() {
+      return nowNanos - sleptNanos;
+    }
+
+    @Override
+    public int getSocketReadCount() {
+      return socketReadCount;
+    }
+
+    @Override
+    public double getCpuShare() {
+      return cpuShare;
+    }
   }
 }

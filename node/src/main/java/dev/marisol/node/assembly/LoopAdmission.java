@@ -49,14 +49,9 @@ final class LoopAdmission implements RequestHandler {
       RequestHandler next) {
     queue =
         new EventLoopQueue(
-            loop::readClock,
-            loop::getLagNanos,
-            loop::hasUnreadInput,
-            loop::executeAfterPoll,
+            loop,
             NodeAssembly.createQueueDelayLimit(settings),
-            (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()),
-            loop::getSocketReadCount,
-            loop::isThrottled);
+            (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()));
     isGateway = tier == Tier.GATEWAY;
     riderTimeoutNanos = settings.riderTimeoutNanos();
     this.bookingPriority = bookingPriority;

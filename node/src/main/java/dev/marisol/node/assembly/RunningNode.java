@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * loop of its {@link LoopGroup}. Confined to that loop.
  */
 public final class RunningNode implements RiderHandler {
+  /** Of a store replica's CPU quota. Its replication loop uses the rest. */
+  private static final double QUERY_LOOP_SHARE = 0.6;
+
   private final int nodeIndex;
   private final GatewayService.LoopIdentity identity;
   private final Tier tier;
@@ -233,7 +236,10 @@ public final class RunningNode implements RiderHandler {
   private void applyControls(NodeAssembly assembly) {
     assembly.applyControls(stage);
     admission = assembly.createLoopAdmission(environment.loop(), this::handleWithoutQueue);
-    environment.loop().setStallBackoff(admission != null);
+    double cpuQuota = settings.getStage(tier).getLoopShare().cpuQuota();
+    environment
+        .loop()
+        .setPacing(admission != null, tier == Tier.STORE ? QUERY_LOOP_SHARE * cpuQuota : cpuQuota);
   }
 
   private void startService() {

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides how an event loop waits between iterations, and measures its lag and busy time. Real and
  * simulated loops share it, so that controls get the same signals from both.
@@ -21,6 +24,9 @@ public final class LoopPacer {
   private static final double MIN_BUSY_SHARE = 0.001;
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A paced loop that sleeps longer than this has more work than batching can make fit. */
+  private static final long MAX_NORMAL_SLEEP_NANOS = CpuBudget.MAX_CYCLE_NANOS / 2;
+
   /** How the loop waits for its next poll. */
   public enum Wait {
     NONE,
@@ -33,9 +39,14 @@ public final class LoopPacer {
   private final PollSchedule schedule;
   private final long wallClockOffsetNanos;
   private final TrafficMeter traffic;
-  private final StallBackoff backoff;
-  private boolean isBackoffEnabled;
-  private long backoffNanos;
+  private final LongSupplier cpuClock;
+
+  /** Null while the loop is not paced. */
+  private @Nullable CpuBudget budget;
+
+  private long pacedNanos;
+  private long pacedLagNanos;
+  private boolean hasHandledEvents;
   private boolean isWaiting;
   private boolean isPollRequested;
   private boolean hasUnreadInput;
@@ -48,12 +59,18 @@ public final class LoopPacer {
   private long lagNanos;
   private long busyNanos;
 
-  /** {@code wallClockOffsetNanos} converts the loop's time to that of {@code schedule}. */
-  public LoopPacer(PollSchedule schedule, long wallClockOffsetNanos, long nowNanos) {
+  /**
+   * Creates the pacer of a loop that starts at {@code nowNanos}.
+   *
+   * @param wallClockOffsetNanos converts the loop's time to that of {@code schedule}
+   * @param cpuClock returns the CPU time that the loop has used. It is called only on the loop
+   */
+  public LoopPacer(
+      PollSchedule schedule, long wallClockOffsetNanos, LongSupplier cpuClock, long nowNanos) {
     this.schedule = schedule;
     this.wallClockOffsetNanos = wallClockOffsetNanos;
     traffic = new TrafficMeter(schedule);
-    backoff = new StallBackoff(nowNanos);
+    this.cpuClock = cpuClock;
     wakeNanos = nowNanos;
     previousWakeNanos = nowNanos;
   }
@@ -66,18 +83,32 @@ public final class LoopPacer {
     carriedLagNanos = hasUnreadInput ? lagNanos : 0;
     hasUnreadInput = false;
     socketReadCount = 0;
-    if (isPollRequested || hasWork) {
-      isPollRequested = false;
+    boolean isUrgent = isPollRequested || hasWork;
+    isPollRequested = false;
+    Wait wait = planWait(nowNanos, isUrgent, nextTimerNanos);
+    if (budget == null) {
+      return wait;
+    }
+    budget.recordIteration(nowNanos);
+    // After an iteration without events, a further sleep would only cause another such wake-up.
+    long sleepNanos = isUrgent || hasHandledEvents ? budget.getSleepNanos(wakeNanos, isUrgent) : 0;
+    if (sleepNanos == 0 || (wait == Wait.SLEEP && sleepNanos <= plannedWakeNanos - nowNanos)) {
+      return wait;
+    }
+    budget.recordSleep(sleepNanos);
+    plannedWakeNanos = nowNanos + sleepNanos;
+    pacedNanos += sleepNanos;
+    pacedLagNanos = Math.max(0, sleepNanos - MAX_NORMAL_SLEEP_NANOS);
+    return Wait.SLEEP;
+  }
+
+  /** Plans the wait of a loop that has enough CPU. */
+  private Wait planWait(long nowNanos, boolean isUrgent, long nextTimerNanos) {
+    if (isUrgent) {
       plannedWakeNanos = nowNanos;
       return Wait.NONE;
     }
-    boolean isDense = traffic.isDense(nowNanos, busyNanos);
-    if (isThrottled() && schedule.isBatching() && backoff.getMinCycleNanos() > 0) {
-      plannedWakeNanos = Math.max(nowNanos, wakeNanos + backoff.getMinCycleNanos());
-      backoffNanos += plannedWakeNanos - nowNanos;
-      return Wait.SLEEP;
-    }
-    if (isDense) {
+    if (traffic.isDense(nowNanos, busyNanos)) {
       long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
       long pollNanos =
           schedule.getNextPollNanos(earliestNanos + wallClockOffsetNanos) - wallClockOffsetNanos;
@@ -119,8 +150,12 @@ public final class LoopPacer {
     // Input that arrived during the last iteration's work would have ended the wait at once.
     long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
     long oversleptNanos = Math.max(0, wakeNanos - plannedWakeNanos);
-    lagNanos = carriedLagNanos + workLagNanos + oversleptNanos;
-    backoff.recordPoll(nowNanos, lastWorkNanos + oversleptNanos);
+    lagNanos = carriedLagNanos + workLagNanos + oversleptNanos + pacedLagNanos;
+    pacedLagNanos = 0;
+    hasHandledEvents = false;
+    if (budget != null) {
+      budget.recordPoll(nowNanos, lastWorkNanos + oversleptNanos);
+    }
   }
 
   long getWakeNanos() {
@@ -134,7 +169,7 @@ public final class LoopPacer {
   /** Counts messages read and timers run. */
   public void recordEvents(int eventCount) {
     traffic.recordEvents(eventCount);
-    backoff.recordEvents(eventCount);
+    hasHandledEvents |= eventCount > 0;
   }
 
   public void recordSocketRead() {
@@ -175,16 +210,25 @@ public final class LoopPacer {
     return isWaiting ? busyNanos : busyNanos + nowNanos - wakeNanos;
   }
 
-  public void setStallBackoff(boolean isEnabled) {
-    isBackoffEnabled = isEnabled;
+  /** See {@code EventLoop.setPacing}. A loop that is already paced keeps what it has learned. */
+  public void setPacing(boolean isEnabled, double cpuQuota) {
+    if (!isEnabled) {
+      budget = null;
+    } else if (budget == null && schedule.isBatching()) {
+      budget = new CpuBudget(cpuClock, cpuQuota, wakeNanos);
+    }
+  }
+
+  public double getCpuShare() {
+    return budget == null ? 1 : budget.getCores();
   }
 
   public boolean isThrottled() {
-    return isBackoffEnabled && backoff.isActive();
+    return budget != null && budget.isThrottled(wakeNanos);
   }
 
-  public long getBackoffNanos() {
-    return backoffNanos;
+  public long getPacedNanos() {
+    return pacedNanos;
   }
 
   /** Returns whether output is collected until the end of the iteration. */

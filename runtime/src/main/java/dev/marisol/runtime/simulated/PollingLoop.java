@@ -62,6 +62,9 @@ final class PollingLoop extends SimulatedLoop {
   private boolean isPaused;
   private boolean isExecuting;
 
+  /** The loop's CPU time, less the process's while the loop executes. */
+  private long cpuOffsetNanos;
+
   PollingLoop(
       EventScheduler scheduler,
       long clockOffsetNanos,
@@ -72,7 +75,7 @@ final class PollingLoop extends SimulatedLoop {
     this.cpu = cpu;
     maxAcceptCount = cpu.scaleRequestCount(Sockets.MAX_ACCEPTS_PER_POLL);
     maxFrameCount = cpu.scaleRequestCount(MAX_FRAMES_PER_READ);
-    pacer = new LoopPacer(schedule, 0, scheduler.nanoTime());
+    pacer = new LoopPacer(schedule, 0, this::getCpuNanos, scheduler.nanoTime());
     continueAt(scheduler.nanoTime());
   }
 
@@ -111,8 +114,13 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   @Override
-  public void setStallBackoff(boolean isEnabled) {
-    pacer.setStallBackoff(isEnabled);
+  public void setPacing(boolean isEnabled, double cpuQuota) {
+    pacer.setPacing(isEnabled, cpuQuota);
+  }
+
+  @Override
+  public double getCpuShare() {
+    return pacer.getCpuShare();
   }
 
   @Override
@@ -121,8 +129,8 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   @Override
-  public long getBackoffNanos() {
-    return pacer.getBackoffNanos();
+  public long getPacedNanos() {
+    return pacer.getPacedNanos();
   }
 
   /** Returns whether the running code is this loop's, whose output waits for {@link #addFlush}. */
@@ -198,7 +206,13 @@ final class PollingLoop extends SimulatedLoop {
     scheduler.endTask();
   }
 
+  /** Returns the CPU time that this loop has used, as a thread's CPU clock does. */
+  private long getCpuNanos() {
+    return isExecuting ? cpuOffsetNanos + cpu.getWorkNanos() : cpuOffsetNanos;
+  }
+
   private void setExecuting(boolean newIsExecuting) {
+    cpuOffsetNanos += newIsExecuting ? -cpu.getWorkNanos() : cpu.getWorkNanos();
     isExecuting = newIsExecuting;
     cpu.setOnLoop(newIsExecuting);
   }

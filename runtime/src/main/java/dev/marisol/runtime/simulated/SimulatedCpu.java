@@ -8,6 +8,7 @@ final class SimulatedCpu {
   private final CpuModel model;
   private final CpuQuota quota;
   private long usedNanos;
+  private long throttlingNanos;
 
   /** Whether the current event is work of this process, and not of the runner that calls it. */
   private boolean isOnLoop;
@@ -30,6 +31,11 @@ final class SimulatedCpu {
     return usedNanos;
   }
 
+  /** Returns the used time without that of being stopped, which all threads of a process share. */
+  long getWorkNanos() {
+    return usedNanos - throttlingNanos;
+  }
+
   /** Returns the number of simulated requests that stand for {@code realCount} real ones. */
   int scaleRequestCount(int realCount) {
     return (int) Math.max(1, Math.round(realCount / model.requestWeight()));
@@ -48,7 +54,9 @@ final class SimulatedCpu {
     boolean wasThrottled = quota.isThrottled();
     quota.recordUse(durationNanos, scheduler.nanoTime());
     if (quota.isThrottled() && !wasThrottled) {
+      long earlierUsedNanos = usedNanos;
       chargeOverhead(CpuModel.Overhead.THROTTLING);
+      throttlingNanos += usedNanos - earlierUsedNanos;
     }
   }
 

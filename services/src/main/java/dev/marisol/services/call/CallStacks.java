@@ -177,6 +177,11 @@ public final class CallStacks {
             .build(shard.getLeaderClient()));
   }
 
+  /** Returns this node's budget if its calls are retried under {@code failover}, or else null. */
+  public @Nullable RetryBudget findFailoverBudget() {
+    return hasBudget && endpoints.failover() != null && calls.retries() > 0 ? budget : null;
+  }
+
   public boolean hasBudget() {
     return hasBudget;
   }

@@ -2,6 +2,8 @@ package dev.marisol.services.gateway;
 
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -17,6 +19,7 @@ import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
@@ -53,6 +56,7 @@ public final class GatewayService implements Service, CacheHolder {
   private final FreeList<OpenRequest> openRequests = new FreeList<>(OpenRequest::new);
   private final CapacityAdvertiser advertiser;
   private final RetryRanker retryRanker;
+  private final @Nullable OverdueResender resender;
   private final @Nullable FeedPoller poller;
   private final @Nullable EdgeCache edgeCache;
 
@@ -76,7 +80,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), nodeIndex, environment);
-    RequestHandler bookingCalls = controls.calls().wrapBookingTier(bookingTier, routes);
+    RequestHandler bookingCalls = controls.calls().wrapBookingTier(bookingTier, this::deliverReply);
     this.forwarder =
         controls.calls().hasBudget()
             ? new RepeatClassifier(
@@ -107,6 +111,8 @@ public final class GatewayService implements Service, CacheHolder {
         controls.calls().hasBudget()
             ? new RiderRetryLimiter(loop, metrics).wrapStage(stage, this::executeRequest)
             : new StagedHandler(stage, this::executeRequest);
+    RetryBudget budget = controls.calls().findFailoverBudget();
+    this.resender = budget == null ? null : createResender(stage, budget);
     this.riderHandler = controls.calls().wrapHandler(controls.pool().wrap(staged));
   }
 
@@ -180,20 +186,58 @@ public final class GatewayService implements Service, CacheHolder {
 
     @Override
     public void reply(Message reply) {
-      Responder responder = takeResponder();
-      RiderRequest request = (RiderRequest) takeRequest();
-      long startNanos = getStartNanos();
-      Message checked =
-          reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
-      advertiser.recordRequest(request);
-      retryRanker.recordReply(loadPriority(), checked);
-      countReply(checked, startNanos);
-      openRequests.release(this);
-      responder.reply(
-          checked instanceof Refusal refusal
-              ? routes.addRoute(request, refusal, startNanos, loop.nanoTime())
-              : checked);
+      Message request = loadRequest();
+      Message riderReply = toRiderReply(request, reply, getStartNanos());
+      if (resender != null
+          && RoutedRefusal.removeRoute(riderReply) instanceof Refusal
+          && loop.nanoTime() - getStartNanos() >= OverdueResender.OVERDUE_NANOS) {
+        resender.resendRequest(request, loadContext(loop), riderReply, this::sendReply);
+      } else {
+        sendReply(riderReply);
+      }
     }
+
+    private void sendReply(Message riderReply) {
+      Responder responder = takeResponder();
+      Message plainReply = RoutedRefusal.removeRoute(riderReply);
+      advertiser.recordRequest((RiderRequest) takeRequest());
+      retryRanker.recordReply(loadPriority(), plainReply);
+      countReply(plainReply, getStartNanos());
+      openRequests.release(this);
+      responder.reply(riderReply);
+    }
+  }
+
+  private void deliverReply(Call<Message> call, Message reply, Responder responder) {
+    if (resender != null) {
+      resender.recordReply(call.context().deadline(), reply);
+    }
+    routes.deliverReply(call, reply, responder);
+  }
+
+  /** A resend passes the stage again, so it takes a worker like any other request. */
+  private OverdueResender createResender(ServiceStage stage, RetryBudget budget) {
+    RequestHandler staged = new StagedHandler(stage, this::executeRequest);
+    RequestHandler executor =
+        (request, context, responder) -> {
+          long startNanos = context.deadline().getStartNanos();
+          staged.handle(
+              request, context, reply -> responder.reply(toRiderReply(request, reply, startNanos)));
+        };
+    return new OverdueResender(
+        executor,
+        bookingTier::getRoundTripNanos,
+        budget,
+        loop,
+        settings.cache().maxStalenessNanos());
+  }
+
+  private Message toRiderReply(Message request, Message reply, long startNanos) {
+    Message checked =
+        reply instanceof SeatSnapshot snapshot ? toAvailability(snapshot, startNanos) : reply;
+    return checked instanceof Refusal refusal
+        ? routes.addRoute(request, refusal, startNanos, loop.nanoTime())
+        : checked;
   }
 
   /** With {@code priority}, bookings come first. */
@@ -215,7 +259,7 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   /** The rider adds its own round trip to the age, so the time spent here counts as well. */
-  private Message toRiderReply(SeatSnapshot snapshot, long startNanos) {
+  private Message toAvailability(SeatSnapshot snapshot, long startNanos) {
     long nowNanos = loop.nanoTime();
     long ageNanos = Math.max(0, nowNanos - snapshot.currentAtNanos());
     return ageNanos + nowNanos - startNanos > settings.cache().maxStalenessNanos()

@@ -23,7 +23,7 @@ public final class LoadMeter {
       long servedCount,
       long busyNanos,
       long loopBusyNanos,
-      long backoffNanos,
+      long pacedNanos,
       long answerCount) {}
 
   private final EventLoop loop;
@@ -72,7 +72,7 @@ public final class LoadMeter {
             metrics.getValue(Metric.SERVED),
             metrics.getValue(Metric.BUSY_NANOS),
             loop.getBusyNanos(),
-            loop.getBackoffNanos(),
+            loop.getPacedNanos(),
             metrics.getValue(Metric.RIDER_ANSWERS));
     if (!samples.isEmpty()) {
       Totals oldest = samples.remove();
@@ -102,8 +102,7 @@ public final class LoadMeter {
     double spanNanos = (double) (newest.timeNanos() - oldest.timeNanos());
     double busyShare = (double) (newest.loopBusyNanos() - oldest.loopBusyNanos()) / spanNanos;
     // A loop that sleeps to avoid stalls has no CPU to spare, whatever its quota.
-    double loopShare =
-        busyShare + (double) (newest.backoffNanos() - oldest.backoffNanos()) / spanNanos;
+    double loopShare = busyShare + (double) (newest.pacedNanos() - oldest.pacedNanos()) / spanNanos;
     // The busy time includes the stops of a throttled process, so it can exceed the quota.
     double quotaShare = cpuQuota > 0 ? Math.min(1, busyShare / cpuQuota) : 0;
     return Math.max(quotaShare, loopShare > MIN_LOOP_UTILIZATION ? loopShare : 0);

@@ -261,9 +261,6 @@ class AvoidableLossTest {
 
   /** The gateway needs 0.1 cores before the fault, if it forwards every read. */
   @Test
-  @ExpectedToFail(
-      value = "Riders hedge every request, which doubles the gateway's load",
-      withExceptions = AssertionError.class)
   void uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls() throws Exception {
     assertLossWithinBaseline(
         "on-without-edge-cache",

@@ -31,7 +31,10 @@ class BookingRouteTest {
     assertThat(result.refusals().exemptLateFailures()).isPositive();
   }
 
-  /** A read passes the gateway's near cache, which a booking does not. */
+  /**
+   * A read passes the gateway's edge cache, which a booking does not. The faults outlast the time
+   * for which a gateway resends a late read.
+   */
   @Test
   void leavesNoReadUndecidedThatWasRefusedBehindADelayedNode() throws Exception {
     RunResult result =
@@ -40,8 +43,8 @@ class BookingRouteTest {
             workload: {rate: 600, booking_share: 0, train_skew: 0}
             cache: {ttl: 2s}
             faults:
-              - {at: 7s, type: error, target: store, share: 1, duration: 2s}
-              - {at: 8s, type: delay, target: booking-1, latency: 60ms, duration: 1s}
+              - {at: 7s, type: error, target: store, share: 1, duration: 4s}
+              - {at: 8s, type: delay, target: booking-1, latency: 60ms, duration: 3s}
             """);
 
     // An undecided failure counts as late, but is no violation.

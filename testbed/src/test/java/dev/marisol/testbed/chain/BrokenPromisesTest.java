@@ -177,9 +177,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "With nodes that poll in batches, 15 of 19,000 refusals take up to 112 ms",
-      withExceptions = AssertionError.class)
   void bookingsThatStayQueuedAfterASurgeAreRefusedInTime() throws Exception {
     assertPromiseHoldsAfterSurgeOfBookings(Promise.SHED_LATENCY);
   }
@@ -269,7 +266,6 @@ class BrokenPromisesTest {
 
   /** The cause of the late failures in {@code gateway-cpu}. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void h2cSurgeBeyondAGatewaysCpuIsRefusedInTime() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,
@@ -322,7 +318,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void overloadOfTheStoreBehindQueuesOfUpperTiersIsRefusedInTime() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overloads of one tier whose loss is avoidable. With controls on, none may break a promise. */
 @SlowSimulation
@@ -89,9 +88,6 @@ class OverloadPatternsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Some reads of the shard wait 100 ms in the queue, and are then refused",
-      withExceptions = AssertionError.class)
   void allRequestsOfAShardThatIsDownAreRefusedInTime() throws Exception {
     assertThat(simulateSurgeWhileShardIsDown().getPromise(Promise.SHED_LATENCY).status())
         .isEqualTo(PromiseStatus.PASS);

@@ -9,7 +9,6 @@ import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All bookings that waited for a paused gateway fail together, and are retried together. */
 @SlowSimulation
@@ -18,9 +17,6 @@ class RetryBurstTest {
 
   /** The restart stands for the reset of an overflowed connection, which is not simulated. */
   @Test
-  @ExpectedToFail(
-      value = "The refusals of thousands of simultaneous retries queue behind each other",
-      withExceptions = AssertionError.class)
   void retriesOfALostConnectionAreRefusedInTime() throws Exception {
     String yaml =
         """

@@ -1,0 +1,161 @@
+package dev.marisol.runtime.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps an event loop within its share of a CPU, so that the kernel need not stop it.
+ *
+ * <p>A process that exceeds its share is stopped for tens of milliseconds at a time, and refuses
+ * nothing meanwhile. At a moderate load most of its CPU goes to wake-ups, so it can do the same
+ * work in fewer, larger iterations. This class is a token bucket of CPU time that fills at the
+ * share, and the loop sleeps while the bucket is empty. With a share of 0.05 cores, an iteration of
+ * 0.4 ms is followed by the next after 8 ms.
+ *
+ * <p>The share is the declared quota, or less if the loop stalls repeatedly all the same: what it
+ * could use between its last two stalls. Only a higher share shows whether such a shortage has
+ * ended, so the learned share grows by the factor {@code 2^((t / 3 s)^2)}. See
+ * journal/cpu-pacing.md.
+ */
+final class CpuBudget {
+  /** A loop never sleeps past this time from its last poll, so that it can still refuse in time. */
+  static final long MAX_CYCLE_NANOS = MILLISECONDS.toNanos(30);
+
+  /** Of the declared quota. The rest is for the other threads of the process. */
+  private static final double QUOTA_SHARE = 0.95;
+
+  /** Of the CPU that the loop got between two stalls. */
+  private static final double LEARNED_SHARE = 0.9;
+
+  /** The factor for a single stall while the loop is paced, which gives no measurement. */
+  private static final double DECREASE_FACTOR = 0.8;
+
+  private static final double MIN_CORES = 0.005;
+
+  /** The bucket holds the share of this time. A Linux control group allows 100 ms. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(15);
+
+  /** A pause or a collection is a single stall, and says nothing about the next second. */
+  private static final int MIN_STALL_COUNT = 3;
+
+  private static final long MEMORY_NANOS = SECONDS.toNanos(1);
+  private static final long DOUBLING_NANOS = SECONDS.toNanos(3);
+
+  /** Shorter sleeps are like those of any loop that polls in batches. */
+  private static final long MIN_THROTTLED_SLEEP_NANOS = MILLISECONDS.toNanos(5);
+
+  private final LongSupplier cpuClock;
+
+  /** The shares, in cores. 1 stands for no limit, since a loop is one thread. */
+  private final double quotaCores;
+
+  private double learnedCores = 1;
+  private double cores;
+
+  private long learnedNanos;
+  private double balanceNanos;
+  private long updatedNanos;
+  private long updatedCpuNanos;
+  private long iterationCpuNanos;
+  private int stallCount;
+  private long stallEndNanos;
+  private long stallCpuNanos;
+  private long throttledNanos;
+
+  /**
+   * Creates an empty bucket.
+   *
+   * @param cpuClock returns the CPU time that the loop's thread has used
+   * @param cpuQuota the cores that the loop may use, or 0 if none are declared
+   */
+  CpuBudget(LongSupplier cpuClock, double cpuQuota, long nowNanos) {
+    this.cpuClock = cpuClock;
+    quotaCores = cpuQuota > 0 && cpuQuota < 1 ? QUOTA_SHARE * cpuQuota : 1;
+    cores = quotaCores;
+    updatedNanos = nowNanos;
+    updatedCpuNanos = cpuClock.getAsLong();
+    stallEndNanos = nowNanos - MEMORY_NANOS;
+    throttledNanos = nowNanos - MEMORY_NANOS;
+  }
+
+  /** Charges the iteration that ends at {@code nowNanos}. */
+  void recordIteration(long nowNanos) {
+    if (learnedCores < 1) {
+      double doublingCount = (double) (nowNanos - learnedNanos) / DOUBLING_NANOS;
+      double grownCores = learnedCores * StrictMath.pow(2, doublingCount * doublingCount);
+      learnedCores = grownCores < 1 ? learnedCores : 1;
+      cores = Math.min(quotaCores, grownCores);
+    }
+    long cpuNanos = cpuClock.getAsLong();
+    iterationCpuNanos = cpuNanos - updatedCpuNanos;
+    balanceNanos += cores * (double) (nowNanos - updatedNanos) - (double) iterationCpuNanos;
+    balanceNanos = Math.max(-cores * MAX_CYCLE_NANOS, Math.min(cores * BURST_NANOS, balanceNanos));
+    updatedNanos = nowNanos;
+    updatedCpuNanos = cpuNanos;
+  }
+
+  /**
+   * Returns how long the loop must sleep after the iteration that began at {@code wakeNanos}.
+   *
+   * @param hasWork whether work is waiting. A learned share may be out of date, so it delays such
+   *     work only if the declared quota explains it
+   */
+  long getSleepNanos(long wakeNanos, boolean hasWork) {
+    boolean isDeclared = quotaCores < 1 && cores > quotaCores / 2;
+    if (cores == 1 || balanceNanos >= 0 || (hasWork && !isDeclared)) {
+      return 0;
+    }
+    return Math.max(
+        0, Math.min((long) (-balanceNanos / cores), wakeNanos + MAX_CYCLE_NANOS - updatedNanos));
+  }
+
+  /** Records that the loop begins a sleep that {@link #getSleepNanos} has returned. */
+  void recordSleep(long sleepNanos) {
+    if (sleepNanos > MIN_THROTTLED_SLEEP_NANOS) {
+      throttledNanos = updatedNanos;
+    }
+  }
+
+  /**
+   * Records a poll at {@code nowNanos}.
+   *
+   * @param delayNanos the duration of the last iteration, plus the time that the loop overslept
+   */
+  void recordPoll(long nowNanos, long delayNanos) {
+    if (delayNanos - iterationCpuNanos < MIN_STALL_NANOS) {
+      return;
+    }
+    long startNanos = nowNanos - delayNanos;
+    boolean isRepeated = startNanos - stallEndNanos < MEMORY_NANOS;
+    stallCount = isRepeated ? Math.min(stallCount + 1, MIN_STALL_COUNT) : 1;
+    if (stallCount == MIN_STALL_COUNT || (isRepeated && learnedCores < 1)) {
+      double usedNanos = (double) (updatedCpuNanos - stallCpuNanos);
+      setLearnedCores(LEARNED_SHARE * usedNanos / (double) (nowNanos - stallEndNanos), nowNanos);
+    } else if (learnedCores < 1 && startNanos - throttledNanos < MEMORY_NANOS) {
+      setLearnedCores(DECREASE_FACTOR * cores, nowNanos);
+    }
+    stallEndNanos = nowNanos;
+    stallCpuNanos = updatedCpuNanos;
+  }
+
+  private void setLearnedCores(double newCores, long nowNanos) {
+    learnedCores = Math.max(MIN_CORES, Math.min(LEARNED_SHARE, newCores));
+    learnedNanos = nowNanos;
+    cores = Math.min(quotaCores, learnedCores);
+  }
+
+  /** Returns the share in cores, which is 1 without a limit. */
+  double getCores() {
+    return cores;
+  }
+
+  /** Returns whether the loop has lately stalled repeatedly, or slept to avoid that. */
+  boolean isThrottled(long nowNanos) {
+    return (learnedCores < 1 && nowNanos - learnedNanos < DOUBLING_NANOS)
+        || nowNanos - throttledNanos < MEMORY_NANOS;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.marisol.runtime.netty;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.runtime.fault.CpuQuota;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a paced loop under a {@link CpuQuota}. Unpaced, it polls every 2 ms and uses 0.16 cores. */
+class CpuBudgetTest {
+  private static final long WAKE_UP_NANOS = MICROSECONDS.toNanos(300);
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(2);
+
+  private final CpuQuota kernel = new CpuQuota(0);
+  private long nowNanos;
+  private long cpuNanos;
+  private final LoopPacer pacer =
+      new LoopPacer(new PollSchedule(PERIOD_NANOS, List.of(0L)), 0, () -> cpuNanos, 0);
+  private double requestCores = 0.01;
+  private int stallCount;
+  private long maxCycleNanos;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.03, 0.05, 0.1})
+  void loopNeverStallsUnderItsDeclaredQuota(double cores) {
+    kernel.setLimit(cores, 0);
+    pacer.setPacing(true, cores);
+    runIterations(SECONDS.toNanos(10));
+
+    assertThat(stallCount).isZero();
+    assertThat((double) cpuNanos / (double) nowNanos).isBetween(0.9 * cores, cores);
+    assertThat(maxCycleNanos).isLessThan(MILLISECONDS.toNanos(20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 10", "false, 100, 200"})
+  void loopLearnsAnUndeclaredLimit(boolean isEnabled, int minStallCount, int maxStallCount) {
+    kernel.setLimit(0.05, 0);
+    pacer.setPacing(isEnabled, 0);
+    runIterations(SECONDS.toNanos(10));
+
+    assertThat(stallCount).isBetween(minStallCount, maxStallCount);
+  }
+
+  @Test
+  void loopPollsAtItsUsualPeriodSecondsAfterALimitEnds() {
+    kernel.setLimit(0.03, 0);
+    pacer.setPacing(true, 0);
+    runIterations(SECONDS.toNanos(3));
+    assertThat(pacer.isThrottled()).isTrue();
+    kernel.setLimit(1, nowNanos);
+    runIterations(SECONDS.toNanos(7));
+    maxCycleNanos = 0;
+    runIterations(SECONDS.toNanos(1));
+
+    assertThat(pacer.isThrottled()).isFalse();
+    assertThat(maxCycleNanos).isEqualTo(PERIOD_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void onlyThreePausesInQuickSuccessionThrottleTheLoop(int pauseCount, boolean expected) {
+    pacer.setPacing(true, 0);
+    for (int index = 0; index < pauseCount; index++) {
+      runIterations(MILLISECONDS.toNanos(200));
+      nowNanos += MILLISECONDS.toNanos(50);
+    }
+    runIterations(MILLISECONDS.toNanos(10));
+
+    assertThat(pacer.isThrottled()).isEqualTo(expected);
+  }
+
+  @Test
+  void isolatedPausesDoNotProlongTheThrottling() {
+    pacer.setPacing(true, 0);
+    for (long gapMillis : new long[] {200, 200, 200, 4000, 4000, 4000}) {
+      runIterations(MILLISECONDS.toNanos(gapMillis));
+      nowNanos += MILLISECONDS.toNanos(50);
+    }
+    runIterations(MILLISECONDS.toNanos(10));
+
+    assertThat(pacer.isThrottled()).isFalse();
+  }
+
+  @Test
+  void longIterationsOfOwnWorkAreNoStalls() {
+    pacer.setPacing(true, 0);
+    for (int count = 0; count < 10; count++) {
+      nowNanos += MILLISECONDS.toNanos(50);
+      cpuNanos += MILLISECONDS.toNanos(50);
+      pacer.beginWait(nowNanos, /* hasWork= */ true, Long.MAX_VALUE);
+      pacer.endWait(nowNanos);
+    }
+
+    assertThat(pacer.getCpuShare()).isOne();
+  }
+
+  @Test
+  void learnedShareDoesNotDelayWaitingWork() {
+    kernel.setLimit(0.03, 0);
+    pacer.setPacing(true, 0);
+    runIterations(SECONDS.toNanos(3));
+    cpuNanos += MILLISECONDS.toNanos(5);
+
+    assertThat(pacer.beginWait(nowNanos, /* hasWork= */ true, Long.MAX_VALUE))
+        .isEqualTo(LoopPacer.Wait.NONE);
+  }
+
+  @Test
+  void overloadedLoopSleepsBrieflyAndReportsLag() {
+    requestCores = 0.1;
+    pacer.setPacing(true, 0.05);
+    runIterations(SECONDS.toNanos(1));
+
+    assertThat(maxCycleNanos).isEqualTo(CpuBudget.MAX_CYCLE_NANOS);
+    assertThat(pacer.getLagNanos()).isGreaterThan(MILLISECONDS.toNanos(5));
+  }
+
+  private void runIterations(long durationNanos) {
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      long cycleNanos = pacer.getWakeNanos() - pacer.getPreviousWakeNanos();
+      maxCycleNanos = Math.max(maxCycleNanos, cycleNanos);
+      long workNanos = WAKE_UP_NANOS + (long) (requestCores * (double) cycleNanos);
+      cpuNanos += workNanos;
+      nowNanos += workNanos;
+      kernel.recordUse(workNanos, nowNanos);
+      if (kernel.isThrottled()) {
+        stallCount++;
+        nowNanos = kernel.getResumeNanos();
+        kernel.recordUse(0, nowNanos);
+      }
+      pacer.recordEvents(10);
+      pacer.beginWait(nowNanos, /* hasWork= */ false, nowNanos + MILLISECONDS.toNanos(1));
+      nowNanos = pacer.getPlannedWakeNanos();
+      pacer.endWait(nowNanos);
+    }
+  }
+}
