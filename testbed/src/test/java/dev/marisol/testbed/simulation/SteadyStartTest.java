@@ -31,14 +31,21 @@ class SteadyStartTest {
     assertThat(countLostRequests(3, fault)).isCloseTo(countLostRequests(150, fault), within(10L));
   }
 
+  /** The losses of two single runs differ by about 9% by chance, so several seeds are added up. */
   @ParameterizedTest
   @ValueSource(strings = {"lru", "frequency"})
   void coldCacheLosesAsMuchEarlyAsLate(String eviction) throws Exception {
     String fault = "type: restart, target: cache, duration: 5s";
     String cache = "cache={ttl: 1h, max_entries: 24000, eviction: " + eviction + "}";
 
-    assertThat(countLostRequests(3, fault, cache))
-        .isCloseTo(countLostRequests(150, fault, cache), withinPercentage(15));
+    long earlyCount = 0;
+    long lateCount = 0;
+    for (int seed = 1; seed <= 5; seed++) {
+      earlyCount += countLostRequests(3, fault, cache, "seed=" + seed);
+      lateCount += countLostRequests(150, fault, cache, "seed=" + seed);
+    }
+
+    assertThat(earlyCount).isCloseTo(lateCount, withinPercentage(10));
   }
 
   @ParameterizedTest
