@@ -40,6 +40,26 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
     limiter.removeRequest(context.deadline().getElapsedNanos());
   }
 
+  /**
+   * Counts {@code hitCount} requests that a cache ahead of this node has answered. They began at
+   * most {@code leadNanos} before the request with {@code context}, and are dated that early, so
+   * that no later window gets their credit.
+   */
+  public void recordUpstreamHits(RequestContext context, int hitCount, long leadNanos) {
+    long ageNanos = context.deadline().getElapsedNanos() + leadNanos;
+    for (int index = 0; index < hitCount; index++) {
+      limiter.recordRequest(ageNanos, /* isCacheable= */ true);
+    }
+  }
+
+  /** Takes back a call of {@link #recordUpstreamHits}, together with {@link #removeRequest}. */
+  public void removeUpstreamHits(RequestContext context, int hitCount, long leadNanos) {
+    long ageNanos = context.deadline().getElapsedNanos() + leadNanos;
+    for (int index = 0; index < hitCount; index++) {
+      limiter.removeRequest(ageNanos);
+    }
+  }
+
   /** Returns the number of retries refused so far. */
   public long getDeniedCount() {
     return deniedCount;

@@ -111,7 +111,8 @@ public final class CallStacks {
     }
     AmplificationFilter<Message, Message> bound = amplification;
     return (request, context, responder) -> {
-      if (!context.isRetry()) {
+      int edgeAnswerCount = request instanceof ReadAvailability read ? read.edgeAnswerCount() : 0;
+      for (int index = 0; index <= edgeAnswerCount && !context.isRetry(); index++) {
         budget.recordRequest();
       }
       if (context.isRetry() || bound == null) {
@@ -119,6 +120,7 @@ public final class CallStacks {
         return;
       }
       bound.recordRequest(context, request instanceof ReadAvailability);
+      bound.recordUpstreamHits(context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
       handler.handle(
           request,
           context,
@@ -127,6 +129,7 @@ public final class CallStacks {
             // there.
             if (reply == Refusal.NOT_FORWARDED) {
               bound.removeRequest(context);
+              bound.removeUpstreamHits(context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
             }
             responder.reply(reply);
           });

@@ -44,6 +44,7 @@ final class EdgeCache implements RequestHandler, CacheHolder {
   private final EdgePopularity popularity;
   private final AvailabilityTable table;
   private final ReadCoalescer misses;
+  private final EdgeAnswerCounter answers = new EdgeAnswerCounter();
   private final long preferredAgeNanos;
   private final long riderTimeoutNanos;
   private final boolean servesExpiredEntries;
@@ -103,6 +104,7 @@ final class EdgeCache implements RequestHandler, CacheHolder {
         refreshEntry(read, nowNanos);
       } else {
         metrics.increment(Metric.READ_HITS);
+        answers.recordRead(context);
       }
       responder.reply(entry);
     }
@@ -115,7 +117,13 @@ final class EdgeCache implements RequestHandler, CacheHolder {
   }
 
   private void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {
-    misses.forwardRead(popularity.recordForwardedRead(read), context, responder);
+    float edgeShare = popularity.recordForwardedRead(read.key());
+    if (misses.tryJoinCall(read.key(), context, responder)) {
+      answers.recordRead(context);
+    } else {
+      misses.startCall(
+          new ReadAvailability(read.key(), edgeShare, answers.takeCount(context)), context, responder);
+    }
   }
 
   /** No rider waits for a refresh, so the booking tier sheds it before any read. */

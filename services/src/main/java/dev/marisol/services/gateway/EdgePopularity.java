@@ -50,13 +50,13 @@ final class EdgePopularity {
     }
   }
 
-  /** Counts {@code read} as forwarded, and returns it with its key's share if that is popular. */
-  ReadAvailability recordForwardedRead(ReadAvailability read) {
+  /** Counts a forwarded read of {@code key}, and returns its share, or 0 unless it is popular. */
+  float recordForwardedRead(int key) {
     forwardedCount++;
-    int count = estimator.getCount(read.key());
+    int count = estimator.getCount(key);
     return count < MIN_REPORTED_COUNT || count < minReportedShare * (double) readCount
-        ? read
-        : new ReadAvailability(read.key(), (float) count / (float) forwardedCount);
+        ? 0
+        : (float) count / (float) forwardedCount;
   }
 
   /** Replaces the counts, if {@code state} has any. Reads of its entries were not forwarded. */

@@ -74,14 +74,19 @@ final class ReadCoalescer {
     this.metrics = metrics;
   }
 
-  /** Joins the latest call for the key of {@code read} if that can serve it, or else starts one. */
-  void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {
-    SharedCall open = callsByKey.get(read.key());
-    if (open != null && open.canServe(context)) {
-      metrics.increment(Metric.READS_COALESCED);
-      open.addReader(responder);
-      return;
+  /** Joins the latest call for {@code key} and returns true, if that can serve the read. */
+  boolean tryJoinCall(int key, RequestContext context, Responder responder) {
+    SharedCall open = callsByKey.get(key);
+    if (open == null || !open.canServe(context)) {
+      return false;
     }
+    metrics.increment(Metric.READS_COALESCED);
+    open.addReader(responder);
+    return true;
+  }
+
+  /** Forwards {@code read} in a call that later reads of its key can join. */
+  void startCall(ReadAvailability read, RequestContext context, Responder responder) {
     SharedCall call = new SharedCall(read.key(), context, responder);
     callsByKey.put(read.key(), call);
     forwarder.handle(read, context, call);

@@ -1,5 +1,6 @@
 package dev.marisol.services.protocol;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.runtime.Message;
 
 /**
@@ -14,10 +15,16 @@ public sealed interface RiderRequest extends Message {
    *
    * @param edgeShare the recent reads of {@code key} at a gateway, those that its edge cache
    *     answered included, divided by all reads that the gateway forwarded; 0 if it is not reported
+   * @param edgeAnswerCount other original reads that the gateway has answered without a call of
+   *     their own, and that began at most {@link #MAX_EDGE_ANSWER_AGE_NANOS} before this one. The
+   *     bound on store attempts counts them as requests, so they earn retry credit
    */
-  record ReadAvailability(int key, float edgeShare) implements RiderRequest {
+  record ReadAvailability(int key, float edgeShare, int edgeAnswerCount) implements RiderRequest {
+    public static final int MAX_EDGE_ANSWER_COUNT = 255;
+    public static final long MAX_EDGE_ANSWER_AGE_NANOS = MILLISECONDS.toNanos(50);
+
     public ReadAvailability(int key) {
-      this(key, 0);
+      this(key, 0, 0);
     }
   }
 

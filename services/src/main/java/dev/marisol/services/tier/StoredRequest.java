@@ -45,7 +45,7 @@ public class StoredRequest {
   }
 
   protected final Message loadRequest() {
-    return otherRequest == null ? new ReadAvailability(key, edgeShare) : otherRequest;
+    return otherRequest == null ? new ReadAvailability(key, edgeShare, 0) : otherRequest;
   }
 
   /** Returns the request, and drops the reference to it so that this object can be released. */

@@ -67,9 +67,9 @@ class ReadCoalescerTest {
     Deadline deadline =
         Deadline.of(
             () -> 0, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(timeoutMillis));
-    coalescer.forwardRead(
-        new ReadAvailability(key),
-        new RequestContext(deadline, Priority.NORMAL, isRetry),
-        replies::add);
+    RequestContext context = new RequestContext(deadline, Priority.NORMAL, isRetry);
+    if (!coalescer.tryJoinCall(key, context, replies::add)) {
+      coalescer.startCall(new ReadAvailability(key), context, replies::add);
+    }
   }
 }

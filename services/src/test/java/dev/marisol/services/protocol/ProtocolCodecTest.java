@@ -58,7 +58,7 @@ class ProtocolCodecTest {
   private static final List<Message> MESSAGES =
       List.of(
           SNAPSHOT,
-          new ReadAvailability(1),
+          new ReadAvailability(1, 0.25f, ReadAvailability.MAX_EDGE_ANSWER_COUNT),
           new Get(2),
           new Availability(SOLD, 6),
           new Miss(TOKEN, null, true, 0, 0),

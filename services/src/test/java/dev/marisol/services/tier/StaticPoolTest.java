@@ -99,7 +99,7 @@ class StaticPoolTest {
     for (int key = 1; key < 1000; key++) {
       Message request =
           random.nextBoolean()
-              ? new ReadAvailability(key, 1f / key)
+              ? new ReadAvailability(key, 1f / key, 0)
               : new BookSeat(key, "id", key, 0);
       RequestContext context =
           new RequestContext(
