@@ -1,5 +1,12 @@
 package dev.marisol.node.process;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.LongBuffer;
+import java.nio.IntBuffer;
+import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -76,6 +83,15 @@ public record RecordLineCodec<T>(Class<T> type) {
       output.write('E');
       output.writeUTF(constant.getDeclaringClass().getName());
       output.writeUTF(constant.name());
+    } else if (value instanceof IntList numbers) {
+      // A warm state has millions of numbers, which must not each become an object.
+      ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * numbers.size());
+      bytes.asIntBuffer().put(numbers.toIntArray());
+      writeBytes(output, 'i', bytes);
+    } else if (value instanceof LongList numbers) {
+      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * numbers.size());
+      bytes.asLongBuffer().put(numbers.toLongArray());
+      writeBytes(output, 'j', bytes);
     } else if (value instanceof Collection<?> elements) {
       output.write(value instanceof Set ? 'S' : 'L');
       writeValues(output, elements);
@@ -100,6 +116,12 @@ public record RecordLineCodec<T>(Class<T> type) {
     }
   }
 
+  private static void writeBytes(DataOutputStream output, char tag, ByteBuffer bytes) throws IOException {
+    output.write(tag);
+    output.writeInt(bytes.capacity());
+    output.write(bytes.array());
+  }
+
   private static void writeValues(DataOutputStream output, Collection<?> values)
       throws IOException, ReflectiveOperationException {
     output.writeInt(values.size());
@@ -119,6 +141,8 @@ public record RecordLineCodec<T>(Class<T> type) {
       case 'D' -> input.readDouble();
       case '"' -> input.readUTF();
       case 'E' -> Class.forName(input.readUTF()).getField(input.readUTF()).get(null);
+      case 'i' -> readInts(input);
+      case 'j' -> readLongs(input);
       case 'L' -> readValues(input);
       case 'S' -> new LinkedHashSet<>(readValues(input));
       case 'M' -> readMap(input);
@@ -134,6 +158,30 @@ public record RecordLineCodec<T>(Class<T> type) {
       values.add(readValue(input));
     }
     return values;
+  }
+
+  private static IntList readInts(DataInputStream input) throws IOException {
+    IntBuffer buffer = readBytes(input).asIntBuffer();
+    int[] numbers = new int[buffer.remaining()];
+    buffer.get(numbers);
+    return IntArrayList.wrap(numbers);
+  }
+
+  private static LongList readLongs(DataInputStream input) throws IOException {
+    LongBuffer buffer = readBytes(input).asLongBuffer();
+    long[] numbers = new long[buffer.remaining()];
+    buffer.get(numbers);
+    return LongArrayList.wrap(numbers);
+  }
+
+  private static ByteBuffer readBytes(DataInputStream input) throws IOException {
+    int byteCount = input.readInt();
+    if (byteCount < 0 || byteCount > input.available()) {
+      throw new IOException("a list has " + byteCount + " bytes, but " + input.available() + " remain");
+    }
+    byte[] bytes = new byte[byteCount];
+    input.readFully(bytes);
+    return ByteBuffer.wrap(bytes);
   }
 
   private static Map<?, ?> readMap(DataInputStream input)

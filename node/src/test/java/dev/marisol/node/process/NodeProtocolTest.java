@@ -1,5 +1,7 @@
 package dev.marisol.node.process;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
@@ -32,7 +34,7 @@ class NodeProtocolTest {
             new NodeCommand.VerifyFiles(),
             new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5), "marks/store-0-0.0"),
             new NodeCommand.PreloadCache(
-                new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
+                new WarmState(IntList.of(7), LongList.of(Long.MAX_VALUE), IntList.of(7, -8), List.of(1, 2))));
     List<NodeAddress> addresses =
         Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
     NodeLaunch launch =
