@@ -31,3 +31,19 @@ from the end of a trigger, when the store has its speed back. A tenfold slowdown
 With deferred expiry the default chain answers three times its load, at 100% store utilization, so the refill bound alone
 would advertise far more than 54,000. But the store's capacity is measured for the current mix of queries. If bookings
 cost more than reads, extrapolating that far would promise a load that the store cannot serve.
+
+## The margin of a small chain
+
+One seed did not recover at 80% of its capacity after every cache was restarted, and the edge cache was blamed. That was wrong. At a fixed 1,930 requests/s and 24 seeds, recovery took 55.8 s with it
+and 55.1 s without, with a standard deviation of 2.4 s and a worst case of 62 s in both. The window is 60 s, so the seeds with the highest estimates failed about once in 20 runs either way.
+
+The rate is a weak lever: goodput rises by about 0.3 points a second near 90%, so 20% less load gains only 5 s. The margin for chance was three standard deviations of one second's goodput. But the windows
+slide, and refusals come in bursts. With 4.5, the capacity of that chain is 7% lower. All 24 seeds then recover at 80% from a restart (46.7 to 57.6 s) and from a flush (43.2 to 55.1 s).
+
+The cost: 22 of the 24 also recover at 100%. The two rates are only about two standard deviations apart, so no estimate can make one always recover and the other never. The estimate itself
+ranges from 1,650 to 2,500, since it rests on a few hundred queries.
+
+## A throttled gateway
+
+Its goodput swings between 1,500 and 7,000 requests/s with a period of 2 s, as refused riders return together. A test compared five seconds of one seed with the mean capacity, and so measured the
+phase of that wave: the ratio was 0.87 to 1.20 over 20 seeds, with a mean of 1.03. It now compares the mean of its eight seeds.

@@ -41,15 +41,71 @@ Simulated, with the first sketch, before any of it was tuned. The baseline of th
 
 The 95% interval of the first change is -2,418 to -158, and five incidents hold almost all of it. In one real run at 1,800 requests/s, which was invalid because its host was busy, the median latency fell from 4.5 to 2.8 ms.
 
-## Why it is not part of `on`
+## Making it part of `on`
 
-- After a restart of every gateway, booking node and cache node, one seed of a small chain did not recover at 80% of its advertised capacity.
-- The final sketch and admission ratio have not been run on the published incidents or on all simulation tests. With the first sketch, three tests had one refusal of 51 to 57 ms.
-- About ten tests rely on a gateway that forwards every read, or on a flush that leaves the gateways out, and need new scenarios.
+Three things stood in the way, and two more appeared afterwards. All figures are simulated.
+
+### Ranking the fills after a flush
+
+Booking nodes see a key of the edge caches about once per gateway and TTL, so they loaded the most popular keys last. A forwarded read now carries its key's reads, divided by all reads that the gateway
+forwarded. A booking node multiplies that by its own total and by the inverse of its hash share, which gives a count on its own scale. No rate, clock or gateway count is needed.
+
+| `cold-start`, scale 0.1, seed 1 | lost requests |
+|---|--:|
+| Without the edge cache | 11,538 |
+| With it, no share passed (an earlier commit, where the first row was 11,425) | 13,520 |
+| **With the share** | 11,614 |
+
+The share ranks only that load. Two alternatives were rejected without a run, since both put the edge's keys into the near caches as well, which wastes 16,800 of their 42,000 entries: raising the booking
+node's stored count, and reporting each key's hits at its next refresh. Keys with under 1/32 of an entry's even share are not reported, since their counts may be collisions. Together they have under 3% of the reads.
+
+### The advertised capacity
+
+The seed that did not recover had nothing to do with the edge cache; see [the margin of a small chain](advertised-capacity.md#the-margin-of-a-small-chain).
+
+### The least possible loss
+
+It assumed that a gateway may hold any key, and so gave 16 for a pause of the booking tier that costs 2,000 without the control. A bound from the distinct keys of an outage is zero, because it lets the
+cache foresee the arrivals. No control can, so in the mean the best content is the most probable keys, as many as all gateways hold together. Reads of other keys need a booking node, unless they can share the call of a read
+within the last timeout. Four standard deviations are subtracted for a luckier choice of keys.
+
+It stays loose in two ways. The gateways could hold different keys, while ours hold the same; with ten gateways it is therefore zero. And every key of a hot train counts as held.
+
+### Retry credit
+
+The bound on store attempts counts all requests, but a booking node earned credit only for those that it saw. After a change of leader it then denied retries that the promise allows. A model tester found it.
+
+| a leader loses its CPU; 30 seeds | seeds that lose 50 bookings or more |
+|---|--:|
+| Without the edge cache | 0 |
+| With it | 8 |
+| With it, and a retry budget of 7% in place of 5% (the first guess) | 7 |
+| **With it, and the count of the gateway's own answers in each forwarded read** | 0 |
+
+Those answers are dated 50 ms before the read that reports them, and older ones are dropped. So no window gets the credit of a request that began before it.
+
+### A failing booking node
+
+A gateway makes a third of the calls, so it needs three times as long to learn that a node fails. With slow links, 6 of 20 seeds lost a request whose four attempts all went to that node through different gateways,
+and none did without the edge cache. A rider's retry now always leaves a home that has failed recently. None of 40 seeds loses a request.
+
+### Results
+
+Stored incidents that nothing was tuned on, with and without the control at one commit, before the repair of the retry credit. Intervals are two standard errors of the paired difference.
+
+| per incident | 150 incidents from seed 8100400 | 80 from 8100550, uncooperative riders |
+|---|--:|--:|
+| Lost requests | 8,566 → 7,654 (± 777) | 6,032 → 4,520 (± 1,580) |
+| Above the bound of the run without it | 4,095 → 3,183 | 3,950 → 2,437 |
+| Lost bookings | 104 → 96 (± 11) | 67 → 60 (± 12) |
+| Late failures | 4,438 → 3,935 (± 872) | 14,957 → 11,509 (± 5,071) |
+| Incidents that break `shed_latency` | 23 → 20 | 18 → 15 |
+| Incidents better, worse | 31, 4 | 20, 6 |
+
+Five incidents hold most of each gain. The worst regressions were 1,426 of 572,277 requests, and 9,854 of 12,967 (seed 8100564, uncooperative).
 
 ## Left
 
-- `cold-start` loses 18% more, probably because booking nodes see an edge key about once per gateway and TTL, and so rank its fill too low after a flush. A gateway could pass its own rank with the read. That was not tried.
-- The bot's incident is bound by the gateways' workers, which no cache relieves.
-- The least possible loss of a run with this control assumes that a gateway may hold any key that was cached. It is much looser for outages of the booking tier. A bound from the number of distinct keys
-  would be zero for the default chain, whose four gateways can hold 67,200.
+- The bot's incident is bound by the gateways' workers, which no cache relieves. It loses 298,818 requests and 63 bookings, of at least 287,370 and with no late failure.
+- Each gateway refreshes an expired entry by itself, so ten gateways send ten refreshes for one query. The feed could carry the new expiry instead.
+- The event loops of a gateway divide its budget, and all hold the same keys. One shared table would hold several times as many.
