@@ -1,12 +1,9 @@
 package dev.marisol.node.process;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.nio.LongBuffer;
-import java.nio.IntBuffer;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -14,6 +11,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -87,11 +87,11 @@ public record RecordLineCodec<T>(Class<T> type) {
       // A warm state has millions of numbers, which must not each become an object.
       ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * numbers.size());
       bytes.asIntBuffer().put(numbers.toIntArray());
-      writeBytes(output, 'i', bytes);
+      writeBytes(output, 'i', bytes.array());
     } else if (value instanceof LongList numbers) {
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * numbers.size());
       bytes.asLongBuffer().put(numbers.toLongArray());
-      writeBytes(output, 'j', bytes);
+      writeBytes(output, 'j', bytes.array());
     } else if (value instanceof Collection<?> elements) {
       output.write(value instanceof Set ? 'S' : 'L');
       writeValues(output, elements);
@@ -116,10 +116,11 @@ public record RecordLineCodec<T>(Class<T> type) {
     }
   }
 
-  private static void writeBytes(DataOutputStream output, char tag, ByteBuffer bytes) throws IOException {
+  private static void writeBytes(DataOutputStream output, char tag, byte[] bytes)
+      throws IOException {
     output.write(tag);
-    output.writeInt(bytes.capacity());
-    output.write(bytes.array());
+    output.writeInt(bytes.length);
+    output.write(bytes);
   }
 
   private static void writeValues(DataOutputStream output, Collection<?> values)
@@ -177,7 +178,8 @@ public record RecordLineCodec<T>(Class<T> type) {
   private static ByteBuffer readBytes(DataInputStream input) throws IOException {
     int byteCount = input.readInt();
     if (byteCount < 0 || byteCount > input.available()) {
-      throw new IOException("a list has " + byteCount + " bytes, but " + input.available() + " remain");
+      throw new IOException(
+          "a list has " + byteCount + " bytes, but " + input.available() + " remain");
     }
     byte[] bytes = new byte[byteCount];
     input.readFully(bytes);

@@ -1,7 +1,5 @@
 package dev.marisol.node.process;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
@@ -12,6 +10,8 @@ import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,8 @@ class NodeProtocolTest {
             new NodeCommand.VerifyFiles(),
             new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5), "marks/store-0-0.0"),
             new NodeCommand.PreloadCache(
-                new WarmState(IntList.of(7), LongList.of(Long.MAX_VALUE), IntList.of(7, -8), List.of(1, 2))));
+                new WarmState(
+                    IntList.of(7), LongList.of(Long.MAX_VALUE), IntList.of(7, -8), List.of(1, 2))));
     List<NodeAddress> addresses =
         Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
     NodeLaunch launch =

@@ -111,16 +111,17 @@ public final class CallStacks {
     }
     AmplificationFilter<Message, Message> bound = amplification;
     return (request, context, responder) -> {
-      int edgeAnswerCount = request instanceof ReadAvailability read ? read.edgeAnswerCount() : 0;
-      for (int index = 0; index <= edgeAnswerCount && !context.isRetry(); index++) {
+      if (!context.isRetry()) {
         budget.recordRequest();
       }
       if (context.isRetry() || bound == null) {
         handler.handle(request, context, responder);
         return;
       }
+      int edgeAnswerCount = request instanceof ReadAvailability read ? read.edgeAnswerCount() : 0;
       bound.recordRequest(context, request instanceof ReadAvailability);
-      bound.recordUpstreamHits(context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
+      bound.recordUpstreamHits(
+          context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
       handler.handle(
           request,
           context,
@@ -129,7 +130,8 @@ public final class CallStacks {
             // there.
             if (reply == Refusal.NOT_FORWARDED) {
               bound.removeRequest(context);
-              bound.removeUpstreamHits(context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
+              bound.removeUpstreamHits(
+                  context, edgeAnswerCount, ReadAvailability.MAX_EDGE_ANSWER_AGE_NANOS);
             }
             responder.reply(reply);
           });

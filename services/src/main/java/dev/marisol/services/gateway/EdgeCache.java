@@ -122,7 +122,9 @@ final class EdgeCache implements RequestHandler, CacheHolder {
       answers.recordRead(context);
     } else {
       misses.startCall(
-          new ReadAvailability(read.key(), edgeShare, answers.takeCount(context)), context, responder);
+          new ReadAvailability(read.key(), edgeShare, answers.takeCount(context)),
+          context,
+          responder);
     }
   }
 

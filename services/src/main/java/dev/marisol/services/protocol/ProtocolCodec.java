@@ -71,8 +71,13 @@ public final class ProtocolCodec implements MessageCodec {
   private static final Format<ReadAvailability> READ =
       new Format<>(
           ReadAvailability.class,
-          (message, output) -> output.writeInt(message.key()).writeFloat(message.edgeShare()).writeByte(message.edgeAnswerCount()),
-          input -> new ReadAvailability(input.readInt(), input.readFloat(), input.readUnsignedByte()));
+          (message, output) ->
+              output
+                  .writeInt(message.key())
+                  .writeFloat(message.edgeShare())
+                  .writeByte(message.edgeAnswerCount()),
+          input ->
+              new ReadAvailability(input.readInt(), input.readFloat(), input.readUnsignedByte()));
   private static final Format<Refusal> REFUSAL =
       new Format<>(
           Refusal.class,

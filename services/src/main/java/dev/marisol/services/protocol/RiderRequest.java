@@ -1,6 +1,7 @@
 package dev.marisol.services.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.runtime.Message;
 
 /**

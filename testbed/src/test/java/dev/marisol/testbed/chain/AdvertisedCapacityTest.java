@@ -94,7 +94,8 @@ class AdvertisedCapacityTest {
 
   /**
    * The goodput of one second swings with the waves of retries. So the highest reading of any
-   * second is compared with a steady load that the same gateway answers in full. Five seconds hold two or three waves, so the mean readings are compared over all seeds.
+   * second is compared with a steady load that the same gateway answers in full. Five seconds hold
+   * two or three waves, so the mean readings are compared over all seeds.
    */
   @ParameterizedTest
   @CsvSource({"on-without-edge-cache, 4", "on, 6"})
