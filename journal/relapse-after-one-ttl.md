@@ -74,3 +74,12 @@ it lasts one TTL after its last change. The question is no longer whether the pr
 That includes the dip of 2 s that was exempted above. Half of the traffic, 5% and 1% of the TTL remain judgements. A record of an earlier release keeps the delay that it logged.
 
 Autoscalers and released days were added to the rule later: see outside-check-of-verdicts.md.
+
+## The second expiry
+
+One chain near its tipping point survived the first expiry of a released day, and collapsed at the second. To see whether a longer run would be a proof, that chain ran for six lifetimes
+at four store capacities, with three seeds each. Seven runs collapsed, all at the first expiry. The other five never did, although one queued for 19 ms at its first expiry and 91 ms at its second.
+At one capacity, one seed collapsed and two did not.
+
+So each expiry is a draw, whose odds fall as the entries spread out, and the first one's queue does not bound the next. Covering two lifetimes would only move the error, and double the extension. It was not built.
+More seeds find such a chain sooner than a longer run does, and `sweep` runs all of them near a boundary.
