@@ -28,6 +28,7 @@
     <module>peers</module>
     <module>peers-servlet</module>
     <module>node</module>
+    <module>proxy</module>
     <module>checker</module>
     <module>testbed</module>
     <module>benchmarks</module>

@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       RunCommand.class,
       ValidateCommand.class,
+      ProxyCommand.class,
       UpCommand.class,
       FaultCommand.class,
       ControlsCommand.class,

@@ -1,0 +1,18 @@
+name: long-polls
+description: For 12 s, 500 clients poll for updates that take up to 8 s.
+duration: 35s
+recovery_window: 10s
+service:
+  url: [http://127.0.0.1:3000, http://127.0.0.1:3001]
+  warm_up: 8s
+  keys: {count: 1000, first: 1, skew: 0.9}
+  reset: [examples/ticket-shop/reset]
+  verify: [examples/ticket-shop/verify]
+  requests:
+    - {name: event, path: "/events/{key}", share: 0.9, expect: {status: 200, body_contains: free_seats}}
+    - {name: hold, method: POST, path: "/holds/{id}/{key}", share: 0.05, critical: true}
+    - {name: payment, method: POST, path: "/payments/{id}", share: 0.05}
+workload: {rate: 800}
+rider: {timeout: 2s}
+faults:
+  - {at: 8s, type: command, start: [node, examples/ticket-shop/src/slow-clients.js, polls, 500], stop: ["true"], duration: 12s}

@@ -1,0 +1,282 @@
+package dev.marisol.proxy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.AdmissionRequest;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedReason;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its admission to the end of its response.
+ *
+ * <p>It holds a permit of the gate until the head of the response arrives, so neither a download
+ * nor an event stream counts as load. The permit is paused while the request's body arrives. The
+ * deadline guides admission and retries, but does not end the request: the client knows best how
+ * long it waits, and may be polling.
+ */
+final class Exchange extends LoopMember implements RequestHandler {
+  /** The upstream keeps working for a client that has left, so its permit is kept for this long. */
+  private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
+
+  private static final AsciiString TIMEOUT_HEADER =
+      AsciiString.cached(ContextHeaders.TIMEOUT_HEADER);
+  private static final AsciiString RETRY_HEADER = AsciiString.cached(ContextHeaders.RETRY_HEADER);
+
+  private final ProxyLoop loop;
+  private final ProxyControls controls;
+  private final ClientRequest request;
+  private final RouteTable.Match match;
+  private final @Nullable RequestBody body;
+
+  /** Null once the client has left or the exchange has ended. */
+  private @Nullable ClientStream client;
+
+  private RequestContext context = RequestContext.DEFAULT;
+  private @Nullable CompletableFuture<Permit> decision;
+  private @Nullable Permit permit;
+  private @Nullable UpstreamCall call;
+  private boolean hasResponseBegun;
+  private long progressNanos;
+
+  Exchange(ProxyLoop loop, ClientStream client, ClientRequest request, RouteTable.Match match) {
+    this.loop = loop;
+    this.client = client;
+    this.request = request;
+    this.match = match;
+    controls = loop.controls;
+    body = request.hasBody() ? new RequestBody() : null;
+  }
+
+  @Override
+  public void start() {
+    startAt(NanoClock.SYSTEM.nanoTime());
+  }
+
+  /** Starts a request that arrived at {@code arrivalNanos}. */
+  void startAt(long arrivalNanos) {
+    HttpHeaders headers = request.head().headers();
+    try {
+      context =
+          controls.contextHeaders.readContext(
+              headers.get(TIMEOUT_HEADER),
+              headers.get(RETRY_HEADER),
+              match.priority(),
+              NanoClock.SYSTEM,
+              arrivalNanos);
+    } catch (IllegalArgumentException malformed) {
+      sendProblem(Problem.createBadRequest(String.valueOf(malformed.getMessage())));
+      return;
+    }
+    progressNanos = loop.getCoarseNanos();
+    loop.addMember(this);
+    if (match.isLongPoll()) {
+      startCall(context.withDeadline(Deadline.NONE));
+      return;
+    }
+    AdmissionRequest admission = new AdmissionRequest(context, match.route().getName(), 0);
+    Permit immediate = controls.gate.tryAcquire(admission);
+    if (immediate != null) {
+      applyDecision(immediate);
+    } else {
+      decision = controls.gate.acquireAsync(admission);
+      var unused = decision.thenAcceptAsync(this::applyDecision, loop.eventLoop);
+    }
+  }
+
+  private void applyDecision(Permit decided) {
+    decision = null;
+    ShedReason reason = decided.getShedReason();
+    if (client == null) {
+      decided.discard();
+    } else if (reason != null) {
+      sendProblem(Problem.getShed(reason));
+    } else {
+      permit = decided;
+      if (isUploading()) {
+        decided.pause();
+      }
+      startCall(context);
+    }
+  }
+
+  private void startCall(RequestContext forwardedContext) {
+    call = new UpstreamCall(loop, this, request, body, forwardedContext);
+    call.start();
+  }
+
+  private boolean isUploading() {
+    return body != null && !body.isComplete();
+  }
+
+  @Override
+  public void onContent(HttpContent content) {
+    progressNanos = loop.getCoarseNanos();
+    Objects.requireNonNull(body).addContent(content);
+    if (body.isComplete() && permit != null) {
+      permit.resume();
+    }
+    if (call != null) {
+      call.writeBody();
+    }
+    updateClientReading();
+  }
+
+  /** Reads the request's body as fast as the upstream takes it. */
+  void updateClientReading() {
+    if (client != null && body != null) {
+      client.setReading(
+          body.isComplete() || (call != null && call.hasStream() ? call.isWritable() : !body.isFull()));
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    progressNanos = loop.getCoarseNanos();
+    if (call != null) {
+      call.setReading(true);
+    }
+  }
+
+  @Override
+  public void onAbort() {
+    client = null;
+    progressNanos = loop.getCoarseNanos();
+    if (permit == null || call == null || !call.hasStream() || isUploading()) {
+      end();
+    }
+  }
+
+  boolean hasClient() {
+    return client != null;
+  }
+
+  void onResponseHead(HttpResponse head, boolean isLast) {
+    progressNanos = loop.getCoarseNanos();
+    if (!Responses.isInformational(head)) {
+      recordResponse(head);
+    }
+    if (client != null) {
+      client.writeHead(head, isLast);
+    }
+    if (isLast) {
+      end();
+    }
+  }
+
+  void onResponseContent(HttpContent content) {
+    progressNanos = loop.getCoarseNanos();
+    boolean isLast = content instanceof LastHttpContent;
+    if (client == null) {
+      content.release();
+      end();
+      return;
+    }
+    client.writeContent(content);
+    if (isLast) {
+      end();
+    } else if (call != null && client != null && !client.isWritable()) {
+      call.setReading(false);
+    }
+  }
+
+  void onSwitchingProtocols(HttpResponse head, Channel upstream) {
+    recordResponse(head);
+    if (client != null) {
+      client.switchProtocols(head, upstream);
+    } else {
+      upstream.close();
+    }
+    end();
+  }
+
+  /** Ends the exchange after the upstream failed. A response that has begun is left incomplete. */
+  void onUpstreamFailure(Problem problem) {
+    if (permit != null && problem != Problem.UNREACHABLE) {
+      permit.closeAsFailure();
+    }
+    sendProblem(problem);
+  }
+
+  private void recordResponse(HttpResponse head) {
+    hasResponseBegun = true;
+    int statusCode = head.status().code();
+    HttpStatusClass statusClass = head.status().codeClass();
+    if (permit != null) {
+      if (statusClass == HttpStatusClass.SERVER_ERROR) {
+        permit.closeAsFailure();
+      } else if (statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+        permit.discard();
+      } else {
+        permit.close();
+      }
+      permit = null;
+    }
+    // Scanners get redirects and client errors, and would fill the table with their paths.
+    if (!match.isKnown()
+        && statusClass != HttpStatusClass.REDIRECTION
+        && statusClass != HttpStatusClass.CLIENT_ERROR) {
+      controls.routes.learnRoute(request.head().method(), request.head().uri());
+    }
+    match.route().recordResponse(statusCode);
+    match.route().recordLatency(context.deadline().getElapsedNanos());
+  }
+
+  @Override
+  void checkTimeouts(long nowNanos) {
+    long idleNanos = nowNanos - progressNanos - ProxyLoop.SWEEP_PERIOD_NANOS;
+    if (idleNanos < (client == null ? ABANDONED_NANOS : controls.settings.idleTimeout().toNanos())) {
+      return;
+    }
+    if (hasResponseBegun || (isUploading() && call != null && call.isWritable())) {
+      sendProblem(Problem.BODY_TIMEOUT);
+    } else {
+      if (call != null) {
+        call.recordTimeout();
+      }
+      onUpstreamFailure(Problem.UPSTREAM_TIMEOUT);
+    }
+  }
+
+  private void sendProblem(Problem problem) {
+    if (client != null && hasResponseBegun) {
+      client.abort();
+    } else if (client != null) {
+      match.route().recordResponse(problem.status.code());
+      problem.writeTo(client, request.isHead());
+    }
+    end();
+  }
+
+  private void end() {
+    client = null;
+    loop.removeMember(this);
+    if (decision != null) {
+      decision.cancel(/* mayInterruptIfRunning= */ false);
+    }
+    if (permit != null) {
+      permit.discard();
+      permit = null;
+    }
+    if (call != null) {
+      call.cancel();
+    }
+    if (body != null) {
+      body.release();
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package dev.marisol.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 connection to an upstream, which carries one request at a time. */
+final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
+    implements MessageStream<HttpRequest> {
+  private final Channel channel;
+  private final ProxyLoop loop;
+  private final UpstreamPool pool;
+  private final Http1Writer writer;
+  private @Nullable UpstreamListener listener;
+
+  /** A head without a body, which is delivered when the decoder ends its message. */
+  private @Nullable HttpResponse bodilessHead;
+
+  private boolean isHeadRequest;
+  private boolean isRequestComplete;
+  private boolean isKeptAlive;
+  private boolean isReturning;
+  private boolean isIdle;
+  private boolean hasFailed;
+  private long idleSinceNanos;
+
+  private final class ResponseDecoder extends HttpResponseDecoder {
+    ResponseDecoder() {
+      super(Limits.createDecoderConfig());
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+        throws Exception {
+      if (listener == null) {
+        // Bytes beyond a response would become the response to another client's request.
+        input.skipBytes(input.readableBytes());
+        abort();
+      } else {
+        super.decode(context, input, output);
+      }
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage message) {
+      return Responses.isBodiless((HttpResponse) message, isHeadRequest);
+    }
+  }
+
+  /** The stock encoder would write each byte of the target above 127 as two bytes of UTF-8. */
+  private static final class RequestEncoder extends HttpRequestEncoder {
+    private static final byte[] LINE_END = " HTTP/1.1\r\n".getBytes(StandardCharsets.US_ASCII);
+
+    @Override
+    protected void encodeInitialLine(ByteBuf buffer, HttpRequest request) {
+      ByteBufUtil.copy(request.method().asciiName(), buffer);
+      buffer.writeByte(' ').writeCharSequence(request.uri(), StandardCharsets.ISO_8859_1);
+      buffer.writeBytes(LINE_END);
+    }
+  }
+
+  private Http1UpstreamConnection(Channel channel, ProxyLoop loop, UpstreamPool pool) {
+    this.channel = channel;
+    this.loop = loop;
+    this.pool = pool;
+    writer = new Http1Writer(channel, loop);
+  }
+
+  static Http1UpstreamConnection install(Channel channel, ProxyLoop loop, UpstreamPool pool) {
+    Http1UpstreamConnection connection = new Http1UpstreamConnection(channel, loop, pool);
+    ClosingHandler.addHandlers(
+        channel.pipeline(), new RequestEncoder(), connection.new ResponseDecoder(), connection);
+    return connection;
+  }
+
+  void openStream(UpstreamListener newListener, boolean mayBeStale) {
+    isIdle = false;
+    listener = newListener;
+    newListener.onStreamOpened(this, mayBeStale);
+  }
+
+  void returnToPool() {
+    isIdle = true;
+    idleSinceNanos = loop.getCoarseNanos();
+    pool.addIdleConnection(this);
+  }
+
+  long getIdleSinceNanos() {
+    return idleSinceNanos;
+  }
+
+  @Override
+  public void writeHead(HttpRequest head, boolean isLast) {
+    isHeadRequest = head.method().equals(HttpMethod.HEAD);
+    isRequestComplete = isLast;
+    if (Objects.requireNonNull(listener).getRequest().isWebSocket()) {
+      HopHeaders.addWebSocketUpgrade(head.headers());
+    }
+    if (!isLast && !head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)) {
+      head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    }
+    writer.writePart(head);
+    if (isLast) {
+      writer.writePart(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+  }
+
+  @Override
+  public void writeContent(HttpContent content) {
+    isRequestComplete = content instanceof LastHttpContent;
+    writer.writePart(content);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
+  @Override
+  public void abort() {
+    listener = null;
+    isReturning = false;
+    leavePool();
+    channel.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    UpstreamListener current = listener;
+    if (current == null) {
+      ReferenceCountUtil.release(message);
+    } else if (((HttpObject) message).decoderResult().isFailure()
+        || (hasFailed && !channel.isActive() && message == LastHttpContent.EMPTY_LAST_CONTENT)) {
+      // The decoder ends a body without a length when the connection closes, even by a reset.
+      ReferenceCountUtil.release(message);
+      failStream();
+    } else if (message instanceof HttpResponse head) {
+      readHead(head, current);
+    } else {
+      readContent((HttpContent) message, current);
+    }
+  }
+
+  private void readHead(HttpResponse head, UpstreamListener current) {
+    HttpHeaders headers = head.headers();
+    boolean isSwitching = head.status().code() == HttpResponseStatus.SWITCHING_PROTOCOLS.code();
+    if (!Responses.hasValidStatus(head)
+        || HopHeaders.hasUnknownCoding(headers)
+        || (isSwitching
+            && !(current.getRequest().isWebSocket()
+                && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)))) {
+      failStream();
+      return;
+    }
+    isKeptAlive = HttpUtil.isKeepAlive(head);
+    HopHeaders.removeAll(headers);
+    if (Responses.isBodiless(head, isHeadRequest)) {
+      bodilessHead = head;
+    } else {
+      current.onHead(head, /* isLast= */ false);
+    }
+  }
+
+  private void readContent(HttpContent content, UpstreamListener current) {
+    HttpResponse head = bodilessHead;
+    bodilessHead = null;
+    if (head == null) {
+      if (content instanceof LastHttpContent) {
+        endResponse();
+      }
+      current.onContent(content);
+    } else if (head.status().code() == HttpResponseStatus.SWITCHING_PROTOCOLS.code()) {
+      listener = null;
+      current.onSwitchingProtocols(head, channel);
+    } else if (Responses.isInformational(head)) {
+      current.onHead(head, /* isLast= */ false);
+    } else {
+      endResponse();
+      current.onHead(head, /* isLast= */ true);
+    }
+  }
+
+  private void endResponse() {
+    if (isKeptAlive && isRequestComplete && !hasFailed) {
+      listener = null;
+      isReturning = true;
+      setReading(true);
+    } else {
+      abort();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // Only now is it known that no bytes follow the response.
+    if (isReturning && channel.isActive()) {
+      isReturning = false;
+      returnToPool();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (listener != null && channel.isWritable()) {
+      listener.onWritable();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    hasFailed = true;
+    // After a failed write the response may still be readable. A failed read closes the channel.
+    if (listener == null || !(cause instanceof IOException)) {
+      ProxyLoop.logUnexpectedFailure(cause);
+      failStream();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    failStream();
+  }
+
+  private void failStream() {
+    UpstreamListener current = listener;
+    abort();
+    if (current != null) {
+      current.onAbort();
+    }
+  }
+
+  private void leavePool() {
+    if (isIdle) {
+      isIdle = false;
+      pool.removeIdleConnection(this);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package dev.marisol.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What both ends of an HTTP/2 connection do: bodies, trailers, flow control and resets. It uses
+ * Netty's connection handler directly, since a child channel for each stream costs more than the
+ * rest of a request.
+ */
+abstract class Http2Endpoint extends Http2EventAdapter {
+  /** Netty's default of 200 resets in 30 s would disconnect a busy client whose requests time out. */
+  private static final int MAX_RESETS_PER_SECOND = 2000;
+
+  final ProxyLoop loop;
+  final Channel channel;
+  final Http2Connection connection;
+  final Http2ConnectionHandler handler;
+  private final Http2Connection.PropertyKey streamKey;
+  private final ProxyLoop.DeferredFlush flush;
+  private @Nullable ChannelHandlerContext context;
+
+  /** The number of streams that have a listener. */
+  private int exchangeCount;
+
+  private long idleSinceNanos;
+
+  /** One stream. It has a listener from the start of its exchange to the end. */
+  abstract class EndpointStream<L extends StreamListener> {
+    final int id;
+    private @Nullable L listener;
+    private boolean isReading = true;
+    private int unconsumedBytes;
+    private int unsentBytes;
+
+    EndpointStream(int id) {
+      this.id = id;
+    }
+
+    @Nullable L getListener() {
+      return listener;
+    }
+
+    void attachListener(L newListener) {
+      listener = newListener;
+      exchangeCount++;
+    }
+
+    /** Returns the listener, if any, which gets no further event. Further input is discarded. */
+    @Nullable L detachListener() {
+      L previous = listener;
+      if (previous != null) {
+        listener = null;
+        exchangeCount--;
+        idleSinceNanos = loop.getCoarseNanos();
+        setReading(true);
+      }
+      return previous;
+    }
+
+    /** Passes {@code content} to the listener, which exists. */
+    abstract void readContent(HttpContent content);
+
+    /** Called when the stream has closed, whether or not both messages are complete. */
+    void onClosed() {
+      L previous = detachListener();
+      if (previous != null) {
+        previous.onAbort();
+      }
+    }
+
+    void writeHeaders(Http2Headers headers, boolean isLast) {
+      handler.encoder().writeHeaders(getContext(), id, headers, 0, isLast, channel.newPromise());
+      flush.request();
+    }
+
+    public void writeContent(HttpContent content) {
+      ByteBuf bytes = content.content();
+      ChannelPromise promise = channel.newPromise();
+      if (!(content instanceof LastHttpContent last)) {
+        trackUnsentBytes(bytes.readableBytes(), promise);
+        handler.encoder().writeData(getContext(), id, bytes, 0, false, promise);
+      } else if (last.trailingHeaders().isEmpty()) {
+        handler.encoder().writeData(getContext(), id, bytes, 0, true, promise);
+      } else {
+        if (bytes.isReadable()) {
+          handler.encoder().writeData(getContext(), id, bytes, 0, false, promise);
+        } else {
+          bytes.release();
+        }
+        writeHeaders(Http2Messages.writeTrailers(last.trailingHeaders()), /* isLast= */ true);
+      }
+      flush.request();
+    }
+
+    private void trackUnsentBytes(int byteCount, ChannelPromise promise) {
+      unsentBytes += byteCount;
+      promise.addListener(
+          written -> {
+            boolean wasWritable = isWritable();
+            unsentBytes -= byteCount;
+            if (!wasWritable && isWritable() && listener != null) {
+              listener.onWritable();
+            }
+          });
+    }
+
+    public boolean isWritable() {
+      return unsentBytes < Limits.MAX_BUFFERED_BYTES;
+    }
+
+    public void setReading(boolean newValue) {
+      isReading = newValue;
+      if (isReading && unconsumedBytes > 0) {
+        int byteCount = unconsumedBytes;
+        unconsumedBytes = 0;
+        consumeBytes(connection.stream(id), byteCount);
+      }
+    }
+
+    public void abort() {
+      detachListener();
+      handler.resetStream(
+          getContext(),
+          id,
+          (connection.isServer() ? Http2Error.INTERNAL_ERROR : Http2Error.CANCEL).code(),
+          channel.newPromise());
+      flush.request();
+    }
+  }
+
+  Http2Endpoint(Channel channel, ProxyLoop loop, boolean isServer) {
+    this.channel = channel;
+    this.loop = loop;
+    flush = loop.new DeferredFlush(channel);
+    idleSinceNanos = loop.getCoarseNanos();
+    connection = new DefaultHttp2Connection(isServer);
+    streamKey = connection.newKey();
+    Http2Settings settings =
+        new Http2Settings()
+            .maxConcurrentStreams(Limits.MAX_STREAMS_PER_CONNECTION)
+            .maxHeaderListSize(Limits.MAX_HEADER_BYTES)
+            .initialWindowSize(Limits.STREAM_WINDOW_BYTES);
+    handler =
+        new Http2ConnectionHandlerBuilder()
+            .connection(connection)
+            .frameListener(this)
+            .initialSettings(isServer ? settings : settings.pushEnabled(false))
+            .validateHeaders(true)
+            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .gracefulShutdownTimeoutMillis(0)
+            .build();
+    connection.addListener(this);
+  }
+
+  /** Adds the codec to the pipeline, with a connection window of {@code windowBytes}. */
+  void addToPipeline(int windowBytes) {
+    ClosingHandler.addHandlers(channel.pipeline(), handler);
+    context = channel.pipeline().context(handler);
+    try {
+      connection
+          .local()
+          .flowController()
+          .incrementWindowSize(
+              connection.connectionStream(), windowBytes - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+    } catch (Http2Exception failure) {
+      handler.onError(context, /* outbound= */ true, failure);
+    }
+    flush.request();
+  }
+
+  ChannelHandlerContext getContext() {
+    return Objects.requireNonNull(context);
+  }
+
+  /** Returns for how long no stream has had an exchange. */
+  long getIdleNanos(long nowNanos) {
+    return exchangeCount > 0 ? 0 : nowNanos - idleSinceNanos;
+  }
+
+  void registerStream(Http2Stream stream, EndpointStream<?> state) {
+    stream.setProperty(streamKey, state);
+  }
+
+  <S extends EndpointStream<?>> @Nullable S findStream(int streamId, Class<S> type) {
+    Http2Stream stream = connection.stream(streamId);
+    return stream == null ? null : type.cast(stream.getProperty(streamKey));
+  }
+
+  private void consumeBytes(@Nullable Http2Stream stream, int byteCount) {
+    try {
+      // Netty returns the bytes of a closed stream to the connection's window by itself.
+      if (stream != null && connection.local().flowController().consumeBytes(stream, byteCount)) {
+        flush.request();
+      }
+    } catch (Http2Exception failure) {
+      handler.onError(getContext(), /* outbound= */ true, failure);
+    }
+  }
+
+  /** Handles a head or trailers. An {@link IllegalArgumentException} resets the stream. */
+  abstract void readHeaders(int streamId, Http2Headers headers, boolean isLast);
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean isExclusive,
+      int padding,
+      boolean isLast)
+      throws Http2Exception {
+    try {
+      readHeaders(streamId, headers, isLast);
+    } catch (IllegalArgumentException malformed) {
+      throw Http2Exception.streamError(
+          streamId, Http2Error.PROTOCOL_ERROR, malformed, "malformed headers");
+    }
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext unused, int streamId, ByteBuf data, int padding, boolean isLast) {
+    int byteCount = data.readableBytes();
+    EndpointStream<?> stream = findStream(streamId, EndpointStream.class);
+    if (stream == null || stream.listener == null) {
+      return byteCount + padding;
+    }
+    ByteBuf bytes = data.retainedSlice();
+    stream.readContent(isLast ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes));
+    if (stream.isReading) {
+      return byteCount + padding;
+    }
+    stream.unconsumedBytes += byteCount;
+    return padding;
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream stream) {
+    EndpointStream<?> state = stream.getProperty(streamKey);
+    if (state != null) {
+      state.unconsumedBytes = 0;
+      state.onClosed();
+    }
+  }
+}

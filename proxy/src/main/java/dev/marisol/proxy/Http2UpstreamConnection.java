@@ -1,0 +1,210 @@
+package dev.marisol.proxy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/2 connection to an upstream, which the requests of many clients share. */
+final class Http2UpstreamConnection extends Http2Endpoint {
+  private static final int MAX_STREAM_COUNT = 1000;
+
+  /** Streams whose clients do not read must never use up the window of the others. */
+  private static final int CONNECTION_WINDOW_BYTES =
+      4 * MAX_STREAM_COUNT * Limits.STREAM_WINDOW_BYTES;
+
+  private static final long SETTINGS_TIMEOUT_SECONDS = 5;
+
+  private final AsciiString scheme;
+
+  /** Not null until the server's settings have arrived. */
+  private @Nullable Consumer<@Nullable Http2UpstreamConnection> onReady;
+
+  private final class ResponseStream extends EndpointStream<UpstreamListener>
+      implements MessageStream<HttpRequest> {
+    private boolean isHeadRequest;
+    private boolean isRequestComplete;
+    private boolean hasFinalHead;
+    private boolean isRefused;
+
+    /** Netty accepts a response that states a length and then has no data at all. */
+    private boolean awaitsData;
+
+    ResponseStream(int id) {
+      super(id);
+    }
+
+    @Override
+    public void writeHead(HttpRequest head, boolean isLast) {
+      isHeadRequest = head.method().equals(HttpMethod.HEAD);
+      isRequestComplete = isLast;
+      writeHeaders(Http2Messages.writeRequest(head, scheme), isLast);
+      Http2Stream stream = connection.stream(id);
+      if (stream != null) {
+        registerStream(stream, this);
+      } else {
+        loop.eventLoop.execute(this::onClosed);
+      }
+    }
+
+    @Override
+    public void writeContent(HttpContent content) {
+      isRequestComplete = content instanceof LastHttpContent;
+      super.writeContent(content);
+    }
+
+    void readHead(HttpResponse head, boolean isLast, UpstreamListener current) {
+      hasFinalHead = !Responses.isInformational(head);
+      boolean isBodiless = hasFinalHead && Responses.isBodiless(head, isHeadRequest);
+      awaitsData = hasFinalHead && !isBodiless && HttpUtil.getContentLength(head, 0L) > 0;
+      if (isLast && (awaitsData || !hasFinalHead)) {
+        failStream(current);
+        return;
+      }
+      if (isLast) {
+        endResponse();
+      } else if (isBodiless) {
+        detachListener();
+      }
+      current.onHead(head, isLast || isBodiless);
+    }
+
+    @Override
+    void readContent(HttpContent content) {
+      UpstreamListener current = Objects.requireNonNull(getListener());
+      boolean isLast = content instanceof LastHttpContent;
+      awaitsData &= !content.content().isReadable();
+      if (!hasFinalHead || (isLast && awaitsData)) {
+        content.release();
+        failStream(current);
+        return;
+      }
+      if (isLast) {
+        endResponse();
+      }
+      current.onContent(content);
+    }
+
+    private void endResponse() {
+      detachListener();
+      if (!isRequestComplete) {
+        abort();
+      }
+    }
+
+    private void failStream(UpstreamListener current) {
+      abort();
+      current.onAbort();
+    }
+
+    @Override
+    void onClosed() {
+      UpstreamListener current = getListener();
+      boolean isBeyondGoAway =
+          connection.goAwayReceived() && id > connection.local().lastStreamKnownByPeer();
+      if (current != null && !hasFinalHead && (isRefused || isBeyondGoAway)) {
+        detachListener();
+        current.onNotProcessed();
+      } else {
+        super.onClosed();
+      }
+    }
+  }
+
+  private Http2UpstreamConnection(Channel channel, ProxyLoop loop, Upstream upstream) {
+    super(channel, loop, /* isServer= */ false);
+    scheme = (upstream.address.usesTls() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
+  }
+
+  /** Calls {@code onReady} once: with the connection, or with null if the server sent no settings. */
+  static void install(
+      Channel channel,
+      ProxyLoop loop,
+      Upstream upstream,
+      Consumer<@Nullable Http2UpstreamConnection> onReady) {
+    Http2UpstreamConnection endpoint = new Http2UpstreamConnection(channel, loop, upstream);
+    endpoint.onReady = onReady;
+    channel.config().setAutoClose(true);
+    endpoint.addToPipeline(CONNECTION_WINDOW_BYTES);
+    channel.closeFuture().addListener(closed -> endpoint.endHandshake(/* isUsable= */ false));
+    var unused =
+        loop.eventLoop.schedule(
+            () -> endpoint.endHandshake(/* isUsable= */ false), SETTINGS_TIMEOUT_SECONDS, SECONDS);
+  }
+
+  @Override
+  public void onSettingsRead(ChannelHandlerContext unused, Http2Settings settings) {
+    endHandshake(canOpenStream());
+  }
+
+  private void endHandshake(boolean isUsable) {
+    Consumer<@Nullable Http2UpstreamConnection> callback = onReady;
+    onReady = null;
+    if (callback != null) {
+      if (!isUsable) {
+        channel.close();
+      }
+      callback.accept(isUsable ? this : null);
+    }
+  }
+
+  boolean canOpenStream() {
+    return channel.isActive()
+        && !connection.goAwayReceived()
+        && !connection.goAwaySent()
+        && connection.local().canOpenStream()
+        && connection.numActiveStreams() < MAX_STREAM_COUNT
+        && connection.local().lastStreamCreated() < Integer.MAX_VALUE - 2;
+  }
+
+  void openStream(UpstreamListener listener) {
+    ResponseStream stream = new ResponseStream(connection.local().incrementAndGetNextStreamId());
+    stream.attachListener(listener);
+    listener.onStreamOpened(stream, /* mayBeStale= */ false);
+  }
+
+  /** Closes the connection if it has been idle for too long, and returns whether it is closed. */
+  boolean closeIfIdle(long nowNanos) {
+    if (getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS) {
+      channel.close();
+    }
+    return !channel.isActive();
+  }
+
+  @Override
+  void readHeaders(int streamId, Http2Headers headers, boolean isLast) {
+    ResponseStream stream = findStream(streamId, ResponseStream.class);
+    UpstreamListener listener = stream == null ? null : stream.getListener();
+    if (stream == null || listener == null) {
+      return;
+    }
+    if (stream.hasFinalHead) {
+      stream.readContent(Http2Messages.readTrailers(headers));
+    } else {
+      stream.readHead(Http2Messages.readResponse(headers), isLast, listener);
+    }
+  }
+
+  @Override
+  public void onRstStreamRead(ChannelHandlerContext unused, int streamId, long errorCode) {
+    ResponseStream stream = findStream(streamId, ResponseStream.class);
+    if (stream != null) {
+      stream.isRefused = errorCode == Http2Error.REFUSED_STREAM.code();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.marisol.proxy;
+
+import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.cache.RequestCoalescer;
+import dev.marisol.controls.retry.RetryBudget;
+import dev.marisol.controls.routing.EndpointSelector;
+import java.util.List;
+import java.util.Optional;
+
+/** The library's controls, which all event loops share. Thread-safe. */
+final class ProxyControls {
+  private static final double RETRY_RATIO = 0.1;
+
+  /** A waiting request holds no thread here, so only its deadline should bound the queue. */
+  private static final int MAX_WAITING_COUNT = 10_000;
+
+  private static final int MAX_COALESCED_COUNT = 100_000;
+
+  final ProxySettings settings;
+  final ProxyMetrics metrics = new ProxyMetrics();
+  final WorkerGate gate = WorkerGate.builder().maxWaitingCount(MAX_WAITING_COUNT).build();
+  final RetryBudget retryBudget = new RetryBudget(RETRY_RATIO);
+  final RequestCoalescer<CoalescedRead.Key, Optional<CoalescedRead.SharedResponse>> coalescer =
+      new RequestCoalescer<>(MAX_COALESCED_COUNT);
+  final ContextHeaders contextHeaders;
+  final RouteTable routes;
+  final List<Upstream> upstreams;
+  final EndpointSelector selector;
+
+  ProxyControls(ProxySettings settings, List<Upstream> upstreams) {
+    this.settings = settings;
+    this.upstreams = upstreams;
+    contextHeaders = new ContextHeaders(settings.timeout());
+    routes = new RouteTable(settings.routes(), metrics::createRoute);
+    // Each loop takes the upstreams in turn as the home of a request.
+    selector = new EndpointSelector(upstreams, EndpointSelector.Balancing.AFFINITY);
+    gate.setMode(settings.mode());
+    metrics.registerGate(gate);
+    metrics.registerRetryBudget(retryBudget);
+    metrics.registerUpstreams(upstreams);
+  }
+}

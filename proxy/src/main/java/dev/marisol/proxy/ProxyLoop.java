@@ -1,0 +1,163 @@
+package dev.marisol.proxy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.routing.Route;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that the connections of one event loop share. */
+final class ProxyLoop {
+  /** Timeouts are seconds long, so one periodic sweep replaces a timer for each request. */
+  static final long SWEEP_PERIOD_NANOS = MILLISECONDS.toNanos(250);
+
+  /** During a drain, a busy client gets this long to learn of the close from a response. */
+  private static final long DRAIN_IDLE_NANOS = SECONDS.toNanos(1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProxyLoop.class);
+
+  final EventLoop eventLoop;
+  final ProxyControls controls;
+  private final List<UpstreamPool> pools;
+  private final List<LoopMember> members = new ArrayList<>();
+  private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushChannels;
+  private boolean isFlushScheduled;
+  private boolean isDraining;
+  private int homeIndex;
+
+  /** The time of the latest sweep, which is precise enough for timeouts and costs no clock read. */
+  private long coarseNanos = System.nanoTime();
+
+  /**
+   * Flushes a channel once, after the loop has handled all the input of its current iteration. The
+   * responses of many upstream connections then reach an HTTP/2 client in one system call.
+   */
+  final class DeferredFlush {
+    private final Channel channel;
+    private boolean isPending;
+
+    DeferredFlush(Channel channel) {
+      this.channel = channel;
+    }
+
+    void request() {
+      if (!isPending) {
+        isPending = true;
+        pendingFlushes.add(this);
+        if (!isFlushScheduled) {
+          isFlushScheduled = true;
+          eventLoop.execute(flushTask);
+        }
+      }
+    }
+  }
+
+  ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
+    this.eventLoop = eventLoop;
+    this.controls = controls;
+    pools =
+        controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
+    var unused =
+        eventLoop.scheduleWithFixedDelay(
+            this::sweepMembers, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, NANOSECONDS);
+  }
+
+  /** Returns the handler of {@code request}, which the caller must start. */
+  RequestHandler createHandler(ClientStream client, ClientRequest request) {
+    RouteTable.Match match =
+        controls.routes.matchRequest(request.head().method(), request.head().uri());
+    return match.isCoalesced() && request.isRead()
+        ? new CoalescedRead(this, client, request, match)
+        : new Exchange(this, client, request, match);
+  }
+
+  /** Returns the pool of the upstream for the next attempt, which is added to {@code attempts}. */
+  UpstreamPool selectPool(Route attempts) {
+    homeIndex = (homeIndex + 1) % pools.size();
+    return pools.get(
+        controls.selector.selectEndpoint(
+            homeIndex, ThreadLocalRandom.current().nextInt(), attempts));
+  }
+
+  long getCoarseNanos() {
+    return coarseNanos;
+  }
+
+  /** Returns for how long a client connection may have no request. */
+  long getClientIdleNanos() {
+    return isDraining ? DRAIN_IDLE_NANOS : Limits.CLIENT_IDLE_NANOS;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  void beginDraining() {
+    isDraining = true;
+    sweepMembers();
+  }
+
+  void addMember(LoopMember member) {
+    member.memberIndex = members.size();
+    members.add(member);
+  }
+
+  /** Removes {@code member}, unless it is not in the list. */
+  void removeMember(LoopMember member) {
+    if (member.memberIndex >= 0) {
+      LoopMember last = members.remove(members.size() - 1);
+      if (last != member) {
+        members.set(member.memberIndex, last);
+        last.memberIndex = member.memberIndex;
+      }
+      member.memberIndex = -1;
+    }
+  }
+
+  private void sweepMembers() {
+    coarseNanos = System.nanoTime();
+    for (LoopMember member : members.toArray(LoopMember[]::new)) {
+      try {
+        if (member.memberIndex >= 0) {
+          member.checkTimeouts(coarseNanos);
+        }
+      } catch (RuntimeException failure) {
+        // An exception would cancel the periodic task, and with it every timeout of this loop.
+        LOGGER.error("A timeout check failed", failure);
+      }
+    }
+  }
+
+  private void flushChannels() {
+    try {
+      for (DeferredFlush flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
+        flush.isPending = false;
+        flush.channel.flush();
+      }
+    } finally {
+      isFlushScheduled = false;
+    }
+  }
+
+  /** Logs {@code cause} unless a peer or the network can cause it. */
+  static void logUnexpectedFailure(Throwable cause) {
+    if (!(cause instanceof IOException
+        || cause instanceof DecoderException
+        || cause instanceof Http2Exception)) {
+      LOGGER.error("Closing a connection after an unexpected failure", cause);
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package dev.marisol.proxy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.marisol.controls.Mode;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A running proxy. Thread-safe. */
+public final class ProxyServer implements AutoCloseable {
+  /** The JVM caches each answer too, by default for 30 s. */
+  private static final long RESOLVE_PERIOD_SECONDS = 5;
+
+  private static final int MAX_CONNECTION_COUNT = 100_000;
+  private static final int RESERVED_FILE_COUNT = 256;
+  private static final long DRAIN_POLL_MILLIS = 10;
+
+  private final EventLoopGroup group;
+  private final ProxyControls controls;
+  private final Map<EventExecutor, ProxyLoop> loops = new HashMap<>();
+  private final ScheduledExecutorService resolver =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("proxy-resolver", /* daemon= */ true));
+  private final int maxConnectionCount = findMaxConnectionCount();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private @Nullable Channel listener;
+  private @Nullable HTTPServer metricsServer;
+
+  private ProxyServer(ProxySettings settings, EventLoopGroup group) throws IOException {
+    this.group = group;
+    List<Upstream> upstreams = new ArrayList<>();
+    for (int index = 0; index < settings.upstreams().addresses().size(); index++) {
+      upstreams.add(new Upstream(index, settings, group));
+    }
+    controls = new ProxyControls(settings, List.copyOf(upstreams));
+    controls.metrics.registerGauge(
+        "connections", "Open client connections.", out -> out.call(connectionCount.get()));
+  }
+
+  /**
+   * Starts a proxy, which accepts connections when this returns. The upstreams need not be up.
+   *
+   * @throws IOException if an address cannot be bound, or a TLS file cannot be used
+   */
+  public static ProxyServer start(ProxySettings settings) throws IOException {
+    EventLoopGroup group = Transport.createGroup(settings.eventLoopCount());
+    ProxyServer server = null;
+    try {
+      server = new ProxyServer(settings, group);
+      server.startLoops();
+      server.bindAddresses(settings);
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      if (server != null) {
+        server.close();
+      }
+      group.shutdownGracefully(0, 0, SECONDS);
+      throw failure;
+    }
+  }
+
+  private void startLoops() {
+    for (Upstream upstream : controls.upstreams) {
+      upstream.resolveHost();
+      var unused =
+          resolver.scheduleWithFixedDelay(
+              upstream::resolveHost, RESOLVE_PERIOD_SECONDS, RESOLVE_PERIOD_SECONDS, SECONDS);
+    }
+    for (EventExecutor executor : group) {
+      loops.put(
+          executor,
+          executor
+              .submit(() -> new ProxyLoop((EventLoop) executor, controls))
+              .syncUninterruptibly()
+              .getNow());
+    }
+  }
+
+  private void bindAddresses(ProxySettings settings) throws IOException {
+    SslContext tls = settings.tls() == null ? null : TlsContexts.createServerContext(settings.tls());
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channelFactory(Transport.getServerFactory())
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, tls);
+                  }
+                })
+            .bind(settings.listenAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw createBindFailure(settings.listenAddress(), binding.cause());
+    }
+    listener = binding.channel();
+    InetSocketAddress metricsAddress = settings.metricsAddress();
+    if (metricsAddress != null) {
+      try {
+        metricsServer =
+            HTTPServer.builder()
+                .inetAddress(metricsAddress.getAddress())
+                .port(metricsAddress.getPort())
+                .registry(controls.metrics.registry)
+                .buildAndStart();
+      } catch (IOException failure) {
+        throw createBindFailure(metricsAddress, failure);
+      }
+    }
+  }
+
+  private static IOException createBindFailure(InetSocketAddress address, Throwable cause) {
+    return new IOException(
+        "cannot listen on %s: %s".formatted(NetUtil.toSocketAddressString(address), cause.getMessage()),
+        cause);
+  }
+
+  private void acceptConnection(Channel channel, @Nullable SslContext tls) {
+    addConnectionCount(channel.parent(), 1);
+    channel.closeFuture().addListener(closed -> addConnectionCount(channel.parent(), -1));
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    ProxyLoop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
+    channel.pipeline().addLast(new ProtocolDetector(channel, loop), new ClosingHandler());
+  }
+
+  /** At the limit, further connections wait in the kernel's accept queue. */
+  private void addConnectionCount(Channel serverChannel, int change) {
+    int count = connectionCount.addAndGet(change);
+    if (count == (change > 0 ? maxConnectionCount : maxConnectionCount - 1)) {
+      serverChannel
+          .eventLoop()
+          .execute(
+              () -> serverChannel.config().setAutoRead(connectionCount.get() < maxConnectionCount));
+    }
+  }
+
+  /** Each client connection may need a second file descriptor for its upstream. */
+  private static int findMaxConnectionCount() {
+    long fileCount =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return (int) Math.max(1, Math.min(MAX_CONNECTION_COUNT, (fileCount - RESERVED_FILE_COUNT) / 2));
+  }
+
+  /** Returns the address that clients connect to. */
+  public InetSocketAddress getAddress() {
+    return (InetSocketAddress) Objects.requireNonNull(listener).localAddress();
+  }
+
+  /** Returns the port of the metrics, or empty if none are served. */
+  public OptionalInt getMetricsPort() {
+    return metricsServer == null ? OptionalInt.empty() : OptionalInt.of(metricsServer.getPort());
+  }
+
+  /** Changes the mode of admission for the requests that arrive from now on. */
+  public void setMode(Mode mode) {
+    controls.gate.setMode(mode);
+  }
+
+  /** Writes the metrics in the Prometheus text format. */
+  public void writeMetrics(OutputStream output) throws IOException {
+    PrometheusTextFormatWriter.create().write(output, controls.metrics.registry.scrape());
+  }
+
+  /**
+   * Stops accepting, and waits up to {@code timeout} for the requests in progress to end.
+   *
+   * @return the number of client connections that are still open
+   */
+  public int drain(Duration timeout) throws InterruptedException {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    Objects.requireNonNull(listener).close().await();
+    for (ProxyLoop loop : loops.values()) {
+      loop.eventLoop.submit(loop::beginDraining).await();
+    }
+    while (connectionCount.get() > 0 && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(DRAIN_POLL_MILLIS);
+    }
+    return connectionCount.get();
+  }
+
+  /** Closes every connection at once. */
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+    controls.upstreams.forEach(Upstream::stop);
+    if (metricsServer != null) {
+      metricsServer.close();
+    }
+    group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+  }
+}

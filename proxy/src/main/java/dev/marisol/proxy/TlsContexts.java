@@ -1,0 +1,60 @@
+package dev.marisol.proxy;
+
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+
+/** Creates the TLS contexts of both sides. */
+final class TlsContexts {
+  private TlsContexts() {}
+
+  static SslContext createServerContext(ProxySettings.Tls tls) throws IOException {
+    try {
+      return SslContextBuilder.forServer(tls.certificateFile().toFile(), tls.keyFile().toFile())
+          .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+          .applicationProtocolConfig(
+              createAlpn(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1))
+          .build();
+    } catch (IllegalArgumentException | SSLException failure) {
+      throw new IOException(
+          "tls_certificate %s and tls_key %s must be a PEM certificate chain and its unencrypted PKCS #8 key: %s"
+              .formatted(tls.certificateFile(), tls.keyFile(), failure.getMessage()),
+          failure);
+    }
+  }
+
+  /** Returns a context that offers only {@code protocol}, and checks the server's name. */
+  static SslContext createClientContext(ProxySettings.Upstreams upstreams, String protocol)
+      throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().applicationProtocolConfig(createAlpn(protocol));
+    Path caFile = upstreams.caFile();
+    try {
+      if (!upstreams.verifiesCertificates()) {
+        builder.trustManager(InsecureTrustManagerFactory.INSTANCE);
+      } else if (caFile != null) {
+        builder.trustManager(caFile.toFile());
+      }
+      return builder
+          .endpointIdentificationAlgorithm(upstreams.verifiesCertificates() ? "HTTPS" : null)
+          .build();
+    } catch (IllegalArgumentException failure) {
+      throw new IOException("upstream_ca must be a file of PEM certificates, got " + caFile, failure);
+    }
+  }
+
+  private static ApplicationProtocolConfig createAlpn(String... protocols) {
+    return new ApplicationProtocolConfig(
+        ApplicationProtocolConfig.Protocol.ALPN,
+        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+        protocols);
+  }
+}

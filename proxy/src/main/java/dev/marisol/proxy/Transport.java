@@ -1,0 +1,35 @@
+package dev.marisol.proxy;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Netty's epoll transport on Linux, and its NIO transport elsewhere. */
+final class Transport {
+  private Transport() {}
+
+  static EventLoopGroup createGroup(int loopCount) {
+    return new MultiThreadIoEventLoopGroup(
+        loopCount,
+        new DefaultThreadFactory("proxy"),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  static ChannelFactory<ServerChannel> getServerFactory() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  static ChannelFactory<Channel> getClientFactory() {
+    return Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+  }
+}

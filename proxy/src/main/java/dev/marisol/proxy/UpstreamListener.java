@@ -1,0 +1,29 @@
+package dev.marisol.proxy;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+
+/** Receives the events of one attempt at an upstream. */
+interface UpstreamListener extends StreamListener {
+  ClientRequest getRequest();
+
+  /** Returns whether the listener still needs the stream that it asked for. */
+  boolean needsStream();
+
+  /**
+   * Called with the stream to write the request to.
+   *
+   * @param mayBeStale whether the connection was idle for so long that the server may be closing it
+   */
+  void onStreamOpened(MessageStream<HttpRequest> stream, boolean mayBeStale);
+
+  /** Called if there is no connection, or the server declares that it did not process the request. */
+  void onNotProcessed();
+
+  /** Called with each informational head and then the final one, without hop-by-hop headers. */
+  void onHead(HttpResponse head, boolean isLast);
+
+  /** Called with the 101 response to a WebSocket request. The listener now owns {@code channel}. */
+  void onSwitchingProtocols(HttpResponse head, Channel channel);
+}

@@ -1,0 +1,195 @@
+package dev.marisol.testbed.scenario;
+
+import dev.marisol.controls.Mode;
+import dev.marisol.proxy.ProxySettings;
+import dev.marisol.proxy.RoutePattern;
+import dev.marisol.proxy.UpstreamAddress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/**
+ * What {@code marisol proxy} reads from its YAML file and its options. It has the syntax and the
+ * error messages of a scenario.
+ *
+ * @param drainTimeout how long requests may take to end after SIGTERM
+ */
+public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) {
+  private static final List<String> KEYS =
+      List.of(
+          "listen", "upstream", "timeout", "critical", "background", "exempt", "long_poll",
+          "coalesce", "mode", "metrics", "tls_certificate", "tls_key", "upstream_protocol",
+          "upstream_ca", "upstream_insecure", "rewrite_host", "trust_forwarded", "idle_timeout",
+          "drain_timeout", "event_loops");
+
+  private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(25);
+  private static final int MAX_UPSTREAM_COUNT = 100;
+  private static final int MAX_ROUTES_PER_KEY = 100;
+  private static final int MAX_EVENT_LOOP_COUNT = 64;
+  private static final int MAX_PORT = 65_535;
+  private static final Pattern SOCKET_ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
+
+  /**
+   * Reads {@code file}, if there is one, and replaces its keys with {@code options}.
+   *
+   * @param options the values of each given option, by its name, such as {@code --long-poll}
+   * @throws ScenarioException if a key or a value is invalid
+   */
+  public static ProxyConfiguration read(@Nullable Path file, Map<String, List<String>> options) {
+    Value.Mapping values = file == null ? Value.Mapping.fromTexts("proxy", Map.of()) : readFile(file);
+    Path fileDirectory = file == null ? Path.of("") : file.resolveSibling("");
+    for (Map.Entry<String, List<String>> option : options.entrySet()) {
+      String name = option.getKey();
+      List<Value> scalars =
+          option.getValue().stream().<Value>map(text -> new Value.Scalar(name, text)).toList();
+      values =
+          values.withEntry(
+              name.substring("--".length()).replace('-', '_'),
+              scalars.size() == 1 ? scalars.get(0) : new Value.Sequence(name, scalars));
+    }
+    Field root = new Field("", values);
+    root.rejectUnknownKeys(KEYS);
+    Function<Field, Path> pathReader =
+        field -> readPath(field, options.containsKey(field.value().origin()) ? Path.of("") : fileDirectory);
+    return new ProxyConfiguration(
+        readSettings(root, pathReader),
+        readDuration(root.get("drain_timeout"), Duration.ZERO, DEFAULT_DRAIN_TIMEOUT));
+  }
+
+  /** Returns the name of {@code mode} in options and files, such as {@code observe-only}. */
+  public static String formatMode(Mode mode) {
+    return mode.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Parses the name of a mode, which {@code origin} has given. */
+  public static Mode parseMode(String origin, String text) {
+    return readMode(new Field("mode", new Value.Scalar(origin, text)));
+  }
+
+  private static Mode readMode(Field field) {
+    List<String> names = Arrays.stream(Mode.values()).map(ProxyConfiguration::formatMode).toList();
+    return field.isAbsent() ? Mode.ENFORCE : Mode.values()[names.indexOf(field.readChoice(names))];
+  }
+
+  private static Value.Mapping readFile(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      Value root = YamlCodec.parse(new UnicodeReader(input), line -> file + ":" + line);
+      return new Field("the file", root).readMapping();
+    } catch (IOException failure) {
+      throw new ScenarioException(file + ": cannot be read: " + failure, failure);
+    }
+  }
+
+  private static ProxySettings readSettings(Field root, Function<Field, Path> pathReader) {
+    Field certificate = root.get("tls_certificate");
+    Field key = root.get("tls_key");
+    Field metrics = root.get("metrics");
+    Field eventLoops = root.get("event_loops");
+    return new ProxySettings(
+        readSocketAddress(root.get("listen")),
+        certificate.isAbsent() && key.isAbsent()
+            ? null
+            : new ProxySettings.Tls(pathReader.apply(certificate), pathReader.apply(key)),
+        readUpstreams(root, pathReader),
+        new ProxySettings.Routes(
+            root.get("exempt").isAbsent()
+                ? ProxySettings.Routes.DEFAULT_EXEMPT
+                : readRoutes(root.get("exempt")),
+            readRoutes(root.get("critical")),
+            readRoutes(root.get("background")),
+            readRoutes(root.get("long_poll")),
+            readRoutes(root.get("coalesce"))),
+        readDuration(root.get("timeout"), Duration.ofMillis(1), ProxySettings.NO_TIMEOUT),
+        readDuration(root.get("idle_timeout"), Duration.ofSeconds(1), ProxySettings.DEFAULT_IDLE_TIMEOUT),
+        readMode(root.get("mode")),
+        readFlag(root.get("trust_forwarded")),
+        metrics.isAbsent() ? null : readSocketAddress(metrics),
+        eventLoops.isAbsent()
+            ? ProxySettings.getDefaultEventLoopCount()
+            : eventLoops.readInt(1, MAX_EVENT_LOOP_COUNT));
+  }
+
+  private static ProxySettings.Upstreams readUpstreams(
+      Field root, Function<Field, Path> pathReader) {
+    Field upstream = root.get("upstream");
+    List<UpstreamAddress> addresses = readList(upstream, MAX_UPSTREAM_COUNT, UpstreamAddress::parse);
+    if (addresses.isEmpty() || Set.copyOf(addresses).size() < addresses.size()) {
+      throw upstream.createError("must list one or more distinct servers, such as 127.0.0.1:3000");
+    }
+    Field protocol = root.get("upstream_protocol");
+    Field caFile = root.get("upstream_ca");
+    boolean isInsecure = readFlag(root.get("upstream_insecure"));
+    if (!caFile.isAbsent() && (isInsecure || addresses.stream().noneMatch(UpstreamAddress::usesTls))) {
+      throw caFile.createError("needs an https upstream, and excludes upstream_insecure");
+    }
+    return new ProxySettings.Upstreams(
+        addresses,
+        !protocol.isAbsent() && protocol.readChoice(List.of("http1", "http2")).equals("http2"),
+        caFile.isAbsent() ? null : pathReader.apply(caFile),
+        !isInsecure,
+        readFlag(root.get("rewrite_host")));
+  }
+
+  private static List<RoutePattern> readRoutes(Field field) {
+    return readList(field, MAX_ROUTES_PER_KEY, RoutePattern::parse);
+  }
+
+  /** Reads a list, or a single value as a list of one. */
+  private static <T> List<T> readList(Field field, int maxCount, Function<String, T> parser) {
+    List<Field> elements = field.value() instanceof Value.Scalar ? List.of(field) : field.readList();
+    if (elements.size() > maxCount) {
+      throw field.createError("must have at most " + maxCount + " entries");
+    }
+    List<T> values = new ArrayList<>();
+    for (Field element : elements) {
+      try {
+        values.add(parser.apply(element.readText().strip()));
+      } catch (IllegalArgumentException invalid) {
+        throw element.createError(String.valueOf(invalid.getMessage()));
+      }
+    }
+    return List.copyOf(values);
+  }
+
+  private static InetSocketAddress readSocketAddress(Field field) {
+    Matcher matcher = SOCKET_ADDRESS.matcher(field.isAbsent() ? "" : field.readText());
+    if (matcher.matches() && Integer.parseInt(matcher.group(2)) <= MAX_PORT) {
+      InetSocketAddress address =
+          new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2)));
+      if (!address.isUnresolved()) {
+        return address;
+      }
+    }
+    throw field.createError("must be a local HOST:PORT, such as 127.0.0.1:8080 or 0.0.0.0:8080");
+  }
+
+  private static Path readPath(Field field, Path directory) {
+    Path file = field.isAbsent() ? directory : directory.resolve(field.readLine(Short.MAX_VALUE));
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      throw field.createError("must be a readable PEM file");
+    }
+    return file;
+  }
+
+  private static Duration readDuration(Field field, Duration min, Duration defaultValue) {
+    return field.isAbsent() ? defaultValue : field.readDuration(min);
+  }
+
+  private static boolean readFlag(Field field) {
+    return !field.isAbsent() && field.readBoolean();
+  }
+}
