@@ -39,10 +39,10 @@ final class ControlLists {
 
   static void validateSets(
       CommandLine command, List<ControlSet> sets, Scenario scenario, boolean simulated) {
-    if (scenario.service() != null && !sets.equals(List.of(ServiceSpec.CONTROLS))) {
+    if (scenario.service() != null && !sets.stream().allMatch(ServiceSpec::supportsControls)) {
       throw new ParameterException(
           command,
-          "a scenario with a service takes no controls, and works only with run, sweep and validate");
+          "a scenario with a service works only with run, sweep and validate, and its controls must be off or on");
     }
     if (sets.isEmpty() || sets.stream().distinct().count() < sets.size()) {
       throw new ParameterException(

@@ -3,6 +3,7 @@ package dev.marisol.testbed.cli;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.PlannedRun;
+import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.service.UnhealthyServiceException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,6 +20,7 @@ record RunSeries(ChainRunner runner, Path directory, PrintWriter out, PrintWrite
    * @throws IOException if no run finished
    */
   List<Path> executeRuns(List<PlannedRun> runs) throws IOException, InterruptedException {
+    runs.forEach(run -> ProxiedRunner.checkRun(run.scenario(), run.controls()));
     List<Path> runDirectories = new ArrayList<>();
     boolean hasFinishedRun = false;
     for (PlannedRun run : runs) {
@@ -29,7 +31,7 @@ record RunSeries(ChainRunner runner, Path directory, PrintWriter out, PrintWrite
       out.printf("%n%s%n", run.getTitle());
       runDirectories.add(directory.resolve(run.directoryName()));
       try {
-        run.execute(runner, directory, new ProgressPrinter(out));
+        run.execute(new ProxiedRunner(runner), directory, new ProgressPrinter(out));
         hasFinishedRun = true;
       } catch (IOException failure) {
         boolean continues =

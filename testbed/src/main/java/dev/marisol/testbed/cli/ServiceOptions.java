@@ -1,8 +1,10 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.File;
@@ -21,7 +23,6 @@ import picocli.CommandLine.Spec;
 final class ServiceOptions {
   private static final List<String> CHAIN_OPTIONS =
       List.of(
-          "--controls",
           "--simulate",
           "--hosts",
           "--y",
@@ -40,14 +41,32 @@ final class ServiceOptions {
       description = "Lets the scenario's command faults, reset and verify run programs as you.")
   private boolean allowsCommands;
 
+  /** Returns the sets to run. A service has one direct run, unless {@code --controls} is given. */
+  List<ControlSet> selectControls(ScenarioDocument document, List<ControlSet> sets) {
+    if (!document.hasService() || !hasOption("--controls")) {
+      return sets;
+    }
+    List<ControlSet> adapted = sets.stream().map(ServiceSpec::adaptControls).toList();
+    ControlLists.validateSets(spec.commandLine(), adapted, document.resolve(), /* simulated= */ false);
+    return adapted;
+  }
+
+  private boolean hasOption(String name) {
+    return spec.commandLine().getParseResult().hasMatchedOption(name);
+  }
+
   /** Refuses what would otherwise fail after the service has had load or a fault. */
   void checkScenario(Scenario scenario) {
     ServiceSpec service = scenario.service();
     if (service == null) {
       return;
     }
+    if (hasOption("--controls") && !spec.name().equals("run")) {
+      throw new ParameterException(
+          spec.commandLine(), "--controls does not apply to a scenario with a service, except in run");
+    }
     for (String option : CHAIN_OPTIONS) {
-      if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+      if (hasOption(option)) {
         throw new ParameterException(
             spec.commandLine(), option + " does not apply to a scenario with a service");
       }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.services.settings.PeerLimiter;
 import java.util.Arrays;
 import java.util.Map;
@@ -18,7 +19,21 @@ final class ControlSetDescriptions {
           "rescue",
           "Starts with controls off, and switches them on 20 s after the trigger ends.");
 
+  private static final Map<String, String> SERVICE_DESCRIPTIONS_BY_NAME =
+      Map.of(
+          "off",
+          "The service as it is, with the load sent straight to it.",
+          "on",
+          "The same service behind marisol proxy, which knows only the riders' timeout and the critical routes.");
+
   private ControlSetDescriptions() {}
+
+  /** As {@link #describeControls}, for a run of the chain or of a user's service. */
+  static String describeRun(RunDescription run) {
+    return run.tiers().isEmpty()
+        ? SERVICE_DESCRIPTIONS_BY_NAME.getOrDefault(run.controls(), "")
+        : describeControls(run.controls());
+  }
 
   /**
    * Returns one or two sentences, or an empty string for a name such as that of a user's service.

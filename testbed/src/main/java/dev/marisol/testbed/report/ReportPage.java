@@ -71,7 +71,7 @@ final class ReportPage {
     problems.addAll(result.invalidReasons());
     return new Page.RunCard(
         run.label(),
-        ControlSetDescriptions.describeControls(result.run().controls()),
+        ControlSetDescriptions.describeRun(result.run()),
         colorIndex,
         Formats.formatName(result.verdict()),
         Stream.concat(

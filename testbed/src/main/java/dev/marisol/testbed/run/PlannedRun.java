@@ -45,10 +45,11 @@ public record PlannedRun(
     List<PlannedRun> runs = new ArrayList<>();
     for (Variant variant : variants) {
       Scenario scenario = variant.document().resolve();
+      ControlSet ownSet = variant.controls();
       List<ControlSet> sets =
-          variant.controls() == null
+          ownSet == null
               ? selectSets(scenario, controlSets)
-              : List.of(variant.controls());
+              : List.of(scenario.service() == null ? ownSet : ServiceSpec.adaptControls(ownSet));
       for (ControlSet controls : sets) {
         String name = variant.name() + (sets.size() > 1 ? ", controls " + controls.name() : "");
         // The number keeps the names distinct, and the order of the file for a later check.
@@ -62,8 +63,11 @@ public record PlannedRun(
     return runs;
   }
 
-  private static List<ControlSet> selectSets(Scenario scenario, List<ControlSet> chainSets) {
-    return scenario.service() == null ? chainSets : List.of(ServiceSpec.CONTROLS);
+  private static List<ControlSet> selectSets(Scenario scenario, List<ControlSet> sets) {
+    return scenario.service() == null
+            || (!sets.isEmpty() && sets.stream().allMatch(ServiceSpec::supportsControls))
+        ? sets
+        : List.of(ServiceSpec.CONTROLS);
   }
 
   /** Returns a heading such as {@code Controls off}. */
@@ -71,7 +75,7 @@ public record PlannedRun(
     if (notes.variant() != null) {
       return "Variant " + notes.variant();
     }
-    return scenario.service() == null ? "Controls " + controls.name() : "Service";
+    return controls.equals(ServiceSpec.CONTROLS) ? "Service" : "Controls " + controls.name();
   }
 
   /** Runs into its subdirectory of {@code outputDirectory}, and returns it. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of {@code expect}: the verdict, if it states one, and the limits of a run. */
@@ -27,10 +28,15 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
   /** Returns the key of {@code expectations} that selects {@code controls}, in any spelling. */
   public static Optional<String> findKey(
       Map<String, Expectation> expectations, ControlSet controls) {
+    if (controls.equals(ServiceSpec.CONTROLS)) {
+      // The only run is direct. Without an entry for controls off, it is judged as one with them on.
+      return Stream.of(ControlSet.OFF.name(), ControlSet.ON.name())
+          .filter(expectations::containsKey)
+          .findFirst();
+    }
     return expectations.containsKey(controls.name())
         ? Optional.of(controls.name())
         : expectations.keySet().stream()
-            .filter(key -> !key.equals(ServiceSpec.CONTROLS.name()))
             .filter(key -> ControlSet.parse(key).isEquivalentTo(controls))
             .findFirst();
   }

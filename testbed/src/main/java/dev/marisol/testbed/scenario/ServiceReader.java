@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class ServiceReader {
 
   private static final Pattern UNDECODED_CODING = Pattern.compile("(?i)\\b(br|zstd)\\b|\\*");
   private static final int MAX_ENTRIES = 100;
+  private static final String CONTROLS_PREFIX = "controls_";
   private static final int MAX_NAME_LENGTH = 60;
   private static final int MAX_PORT = 65_535;
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(4);
@@ -103,19 +105,29 @@ final class ServiceReader {
         : protocol;
   }
 
-  /** There is one run, so its expectation needs no key; it is judged as one with controls on. */
+  /** An expectation without {@code controls_off} or {@code controls_on} is that of the latter. */
   static Map<String, Expectation> readExpectations(Field section, ServiceSpec service) {
-    boolean hasKey =
-        section.value() instanceof Value.Mapping
-            && section.listKeys().equals(List.of("controls_on"));
-    Field entry = hasKey ? section.get("controls_on") : section;
+    if (!(section.value() instanceof Value.Mapping)
+        || section.listKeys().stream().noneMatch(key -> key.startsWith(CONTROLS_PREFIX))) {
+      Expectation expectation = readExpectation(section, service);
+      return expectation.equals(Expectation.NONE) ? Map.of() : Map.of("on", expectation);
+    }
+    section.rejectUnknownKeys(List.of(CONTROLS_PREFIX + "off", CONTROLS_PREFIX + "on"));
+    return section.listKeys().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(
+                key -> key.substring(CONTROLS_PREFIX.length()),
+                key -> readExpectation(section.get(key), service)));
+  }
+
+  private static Expectation readExpectation(Field entry, ServiceSpec service) {
     Expectation expectation = Expectation.readExpectation(entry);
     if (expectation.limits().maxLostBookings() != null && service.sumShares(true) == 0) {
       throw entry
           .get("max_lost_bookings")
           .createError("needs a request with critical: true and a share above 0");
     }
-    return Map.of(ServiceSpec.CONTROLS.name(), expectation);
+    return expectation;
   }
 
   private static void checkOtherKeys(Field root) {

@@ -32,6 +32,14 @@ public record ServiceSpec(
   public static final ControlSet CONTROLS =
       new ControlSet("service", Set.of(Control.RETRY_BUDGET), null);
 
+  /** The direct run of a comparison. Its riders are those of {@link #CONTROLS_ON}. */
+  public static final ControlSet CONTROLS_OFF =
+      new ControlSet(ControlSet.OFF.name(), CONTROLS.controls(), null);
+
+  /** A run through the proxy. */
+  public static final ControlSet CONTROLS_ON =
+      new ControlSet(ControlSet.ON.name(), CONTROLS.controls(), null);
+
   private static final int HTTP_PORT = 80;
   private static final int HTTPS_PORT = 443;
 
@@ -49,6 +57,18 @@ public record ServiceSpec(
       double share,
       boolean critical,
       ExpectedResponse expected) {}
+
+  /** Returns what {@code off} or {@code on} means for a service, and any other set unchanged. */
+  public static ControlSet adaptControls(ControlSet controls) {
+    return controls.equals(ControlSet.OFF)
+        ? CONTROLS_OFF
+        : controls.equals(ControlSet.ON) ? CONTROLS_ON : controls;
+  }
+
+  /** Returns whether a service can run with {@code controls}. */
+  public static boolean supportsControls(ControlSet controls) {
+    return List.of(CONTROLS, CONTROLS_OFF, CONTROLS_ON).contains(controls);
+  }
 
   /** Returns the summed share of the requests that are critical, or of those that are not. */
   public double sumShares(boolean critical) {
