@@ -101,6 +101,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     if (result != null) {
       startExchange(this);
     } else {
+      loop.controls.metrics.followers.inc();
       var unused =
           shared
               .exceptionally(tooManyFollowers -> Optional.empty())

@@ -23,6 +23,8 @@ final class ProxyMetrics {
   final PrometheusRegistry registry = new PrometheusRegistry();
   final Counter coalescedRequests =
       createCounter("coalesced", "Requests that got the response of an identical request.");
+  final Counter followers =
+      createCounter("followers", "Requests that waited for an identical request.");
   final Counter malformedRequests =
       createCounter("malformed", "Requests that were refused as malformed or too large.");
   private final Counter responses =

@@ -166,12 +166,12 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
 
   private void logFailure(Throwable cause) {
     long nowNanos = System.nanoTime();
-    if (nowNanos - nextLogNanos >= 0) {
+    if (nowNanos - nextLogNanos >= 0 && !group.isShuttingDown()) {
       nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
       LOGGER.warn(
           "No connection to the upstream {}: {}",
           address,
-          cause.getCause() instanceof CertificateException rejection ? rejection : cause.toString());
+          (cause.getCause() instanceof CertificateException rejection ? rejection : cause).getMessage());
     }
   }
 

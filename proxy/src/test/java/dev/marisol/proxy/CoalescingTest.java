@@ -1,0 +1,116 @@
+package dev.marisol.proxy;
+
+import static dev.marisol.proxy.ProxyFixture.readMetric;
+import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.proxy.ProxyFixture.TestUpstream;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoalescingTest {
+  @RegisterExtension final ProxyFixture fixture = new ProxyFixture();
+  private TestUpstream upstream;
+  private ProxyServer proxy;
+  private RawConnection leader;
+  private RawConnection server;
+
+  @BeforeEach
+  void startLeader() throws IOException {
+    upstream = fixture.createUpstream();
+    proxy =
+        fixture.startProxy(
+            options -> {
+              options.coalesced = List.of(RoutePattern.parse("/events/*"));
+              options.eventLoopCount = 2;
+            },
+            upstream.getAddress());
+    leader = fixture.connect(proxy).writeGet("/events/1");
+    server = upstream.accept();
+    server.readHead();
+  }
+
+  /** Returns a client whose request has joined the leader's. */
+  private RawConnection addFollower(String... headers) throws Exception {
+    double previousCount = readMetric(proxy, "followers_total");
+    RawConnection follower = fixture.connect(proxy).writeGet("/events/1", headers);
+    waitUntil(() -> readMetric(proxy, "followers_total") > previousCount);
+    return follower;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesOneResponseEvenIfTheLeaderHasLeft(boolean hasLeft) throws Exception {
+    List<RawConnection> followers = List.of(addFollower(), addFollower("X-Request-Id: 7"), addFollower());
+    if (hasLeft) {
+      leader.close();
+      waitUntil(() -> readMetric(proxy, "connections") == followers.size());
+    }
+    server.writeLines("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n2\nab\n1\nc\n0\n\n");
+
+    for (RawConnection follower : followers) {
+      assertThat(follower.readMessageBody()).isEqualTo("abc");
+    }
+    assertThat(readMetric(proxy, "admitted_total")).isEqualTo(1);
+    assertThat(readMetric(proxy, "coalesced_total")).isEqualTo(followers.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /events/1 HTTP/1.1\nHost: shop\nAuthorization: Bearer ada",
+        "GET /events/1 HTTP/1.1\nHost: shop\nCookie: session=ada",
+        "GET /events/1 HTTP/1.1\nHost: shop\nX-Unheard-Of-Key: ada",
+        "GET /events/1 HTTP/1.1\nHost: other",
+        "GET /events/1?user=ada HTTP/1.1\nHost: shop",
+        "POST /events/1 HTTP/1.1\nHost: shop"
+      })
+  void sendsARequestThatDiffersByItself(String request) throws IOException {
+    RawConnection other = fixture.connect(proxy).writeLines(request + "\n\n");
+    RawConnection second = upstream.accept();
+    second.readHead();
+    server.writeOk("anonymous");
+    second.writeOk("ada");
+
+    assertThat(leader.readMessageBody()).isEqualTo("anonymous");
+    assertThat(other.readMessageBody()).isEqualTo("ada");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "200 OK\nSet-Cookie: session=new\nContent-Length: 0",
+        "200 OK\nCache-Control: max-age=0, Private\nContent-Length: 0",
+        "200 OK\nCache-Control: no-store\nContent-Length: 0",
+        "200 OK\nVary: Accept, X-Forwarded-For\nContent-Length: 0",
+        "200 OK\nVary: *\nContent-Length: 0",
+        "403 Forbidden\nContent-Length: 0",
+        "200 OK\nContent-Type: text/event-stream"
+      })
+  void sharesNoResponseThatIsPrivateOrEndless(String response) throws Exception {
+    RawConnection follower = addFollower();
+    server.writeLines("HTTP/1.1 " + response + "\nConnection: close\n\n");
+    upstream.serve((head, second) -> second.writeOk("own"));
+
+    assertThat(follower.readMessageBody()).isEqualTo("own");
+  }
+
+  @Test
+  void sharesNoResponseThatIsTooLarge() throws Exception {
+    RawConnection follower = addFollower();
+    String body = "x".repeat(CoalescedRead.MAX_SHARED_BYTES + 1);
+    upstream.serve((head, second) -> second.writeOk("own"));
+    FutureTask<String> leaderBody = runInBackground(leader::readMessageBody);
+    server.writeLines("HTTP/1.1 200 OK\nConnection: close\n\n" + body).close();
+
+    assertThat(leaderBody.get()).hasSameSizeAs(body);
+    assertThat(follower.readMessageBody()).isEqualTo("own");
+  }
+}

@@ -1,0 +1,62 @@
+package dev.marisol.proxy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/2 frames without any validation, as text in ISO 8859-1. */
+final class Http2Frames {
+  static final int END_STREAM = 1;
+  static final int END_HEADERS = 4;
+  private static final int HEADER_LENGTH = 9;
+
+  record Frame(int type, int flags, int streamId, String payload) {}
+
+  private Http2Frames() {}
+
+  static String createFrame(byte type, int flags, int streamId, String payload) {
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_LENGTH)
+            .putInt(payload.length() << 8 | type)
+            .put((byte) flags)
+            .putInt(streamId);
+    return new String(header.array(), ISO_8859_1) + payload;
+  }
+
+  /** {@code fields} is a list such as {@code a=1,b=2}. A tilde stands for CRLF. */
+  static String createHeaders(int streamId, String fields, boolean isLast) {
+    StringBuilder block = new StringBuilder();
+    for (String field : fields.replace("~", "\r\n").split(",", -1)) {
+      block.append('\0');
+      for (String part : field.split("=", 2)) {
+        block.append((char) part.length()).append(part);
+      }
+    }
+    return createFrame(
+        Http2FrameTypes.HEADERS, END_HEADERS | (isLast ? END_STREAM : 0), streamId, block.toString());
+  }
+
+  static String createRequest(int streamId, String fields, @Nullable String body) {
+    return createHeaders(streamId, ":scheme=http,:authority=a," + fields, body == null)
+        + (body == null
+            ? ""
+            : createFrame(Http2FrameTypes.DATA, END_STREAM, streamId, body.replace("~", "\r\n")));
+  }
+
+  private static Frame readNextFrame(RawConnection connection) throws IOException {
+    ByteBuffer header = ByteBuffer.wrap(connection.readText(HEADER_LENGTH).getBytes(ISO_8859_1));
+    int lengthAndType = header.getInt();
+    return new Frame(
+        lengthAndType & 0xff, header.get(), header.getInt(), connection.readText(lengthAndType >>> 8));
+  }
+
+  /** Skips to the next frame that has one of {@code types}. */
+  static Frame readFrame(RawConnection connection, int... types) throws IOException {
+    Frame frame = readNextFrame(connection);
+    return Arrays.stream(types).anyMatch(type -> type == frame.type) ? frame : readFrame(connection, types);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.marisol.proxy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.Mode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Starts proxies and upstreams on loopback, and closes them after each test. */
+final class ProxyFixture implements AfterEachCallback {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+  /** The protocol of the middle hop, when the test's own connections are HTTP/1.1. */
+  enum Hop {
+    HTTP1,
+    /** Two proxies that speak HTTP/2 with each other, which exercises both of its ends. */
+    HTTP2
+  }
+
+  /** The settings that tests vary. */
+  static final class Options {
+    ProxySettings.@Nullable Tls tls;
+    boolean usesHttp2;
+    @Nullable Path caFile;
+    boolean verifiesCertificates = true;
+    boolean rewritesHost;
+    boolean trustsForwardedHeaders;
+    List<RoutePattern> critical = List.of();
+    List<RoutePattern> longPoll = List.of();
+    List<RoutePattern> coalesced = List.of();
+    Duration timeout = Duration.ofSeconds(30);
+    Duration idleTimeout = ProxySettings.DEFAULT_IDLE_TIMEOUT;
+    int eventLoopCount = 1;
+  }
+
+  /** Answers one request, whose head has been read. */
+  interface Responder {
+    void respond(RawConnection.Head head, RawConnection connection) throws Exception;
+  }
+
+  /** A listening socket that a test accepts from, or that serves on threads of its own. */
+  final class TestUpstream {
+    final ServerSocket socket;
+    final AtomicInteger requestCount = new AtomicInteger();
+
+    private TestUpstream(int port) throws IOException {
+      socket = register(new ServerSocket(port, 1024, LOOPBACK));
+      socket.setSoTimeout(RawConnection.TIMEOUT_MILLIS);
+    }
+
+    String getAddress() {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+
+    RawConnection accept() throws IOException {
+      return register(new RawConnection(socket.accept()));
+    }
+
+    TestUpstream serve(Responder responder) throws IOException {
+      socket.setSoTimeout(0);
+      runInBackground(
+          () -> {
+            while (true) {
+              RawConnection connection = accept();
+              runInBackground(() -> serveConnection(connection, responder));
+            }
+          });
+      return this;
+    }
+
+    private Void serveConnection(RawConnection connection, Responder responder) throws Exception {
+      try (connection) {
+        while (true) {
+          RawConnection.Head head = connection.readHead();
+          requestCount.incrementAndGet();
+          responder.respond(head, connection);
+        }
+      }
+    }
+  }
+
+  TestUpstream createUpstream() throws IOException {
+    return createUpstream(0);
+  }
+
+  TestUpstream createUpstream(int port) throws IOException {
+    return new TestUpstream(port);
+  }
+
+  /** Returns a bound socket that does not listen, so that its port refuses connections. */
+  Socket reservePort() throws IOException {
+    Socket socket = register(new Socket());
+    socket.bind(new InetSocketAddress(LOOPBACK, 0));
+    return socket;
+  }
+
+  ProxyServer startProxy(Hop hop, TestUpstream upstream) throws IOException {
+    ProxyServer inner = startProxy(options -> {}, upstream.getAddress());
+    return hop == Hop.HTTP1
+        ? inner
+        : startProxy(options -> options.usesHttp2 = true, getAddress(inner));
+  }
+
+  ProxyServer startProxy(Consumer<Options> customizer, String... upstreams) throws IOException {
+    Options options = new Options();
+    customizer.accept(options);
+    return register(
+        ProxyServer.start(
+            new ProxySettings(
+                new InetSocketAddress(LOOPBACK, 0),
+                options.tls,
+                new ProxySettings.Upstreams(
+                    Arrays.stream(upstreams).map(UpstreamAddress::parse).toList(),
+                    options.usesHttp2,
+                    options.caFile,
+                    options.verifiesCertificates,
+                    options.rewritesHost),
+                new ProxySettings.Routes(
+                    ProxySettings.Routes.DEFAULT_EXEMPT,
+                    options.critical,
+                    List.of(),
+                    options.longPoll,
+                    options.coalesced),
+                options.timeout,
+                options.idleTimeout,
+                Mode.ENFORCE,
+                options.trustsForwardedHeaders,
+                /* metricsAddress= */ null,
+                options.eventLoopCount)));
+  }
+
+  static String getAddress(ProxyServer proxy) {
+    return "127.0.0.1:" + proxy.getAddress().getPort();
+  }
+
+  RawConnection connect(ProxyServer proxy) throws IOException {
+    return register(new RawConnection(new Socket(LOOPBACK, proxy.getAddress().getPort())));
+  }
+
+  /** Returns the sum of the series whose name and labels begin with {@code prefix}. */
+  static double readMetric(ProxyServer proxy, String prefix) throws IOException {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    proxy.writeMetrics(text);
+    return text.toString(ISO_8859_1)
+        .lines()
+        .filter(line -> line.startsWith("marisol_proxy_" + prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(RawConnection.TIMEOUT_MILLIS);
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - endNanos).as("the time past the timeout").isNegative();
+      Thread.sleep(5);
+    }
+  }
+
+  static <T> FutureTask<T> runInBackground(Callable<T> task) {
+    FutureTask<T> future = new FutureTask<>(task);
+    Thread thread = new Thread(future);
+    thread.setDaemon(true);
+    thread.start();
+    return future;
+  }
+
+  /** Runs a program, and returns its output. */
+  static String runProgram(String... arguments) throws Exception {
+    Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
+    process.getOutputStream().close();
+    try {
+      String output = runInBackground(() -> new String(process.getInputStream().readAllBytes(), ISO_8859_1)).get(60, SECONDS);
+      assertThat(process.waitFor()).as(output).isZero();
+      return output;
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Creates a self-signed certificate for {@code subjectName}, such as {@code IP:127.0.0.1}. */
+  static ProxySettings.Tls createCertificate(Path directory, String subjectName) throws Exception {
+    Path certificate = Files.createTempFile(directory, "certificate", ".pem");
+    Path key = Files.createTempFile(directory, "key", ".pem");
+    runProgram(
+        "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+        "-subj", "/CN=test", "-addext", "subjectAltName=" + subjectName,
+        "-out", certificate.toString(), "-keyout", key.toString());
+    return new ProxySettings.Tls(certificate, key);
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+}
