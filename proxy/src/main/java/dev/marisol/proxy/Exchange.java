@@ -2,7 +2,6 @@ package dev.marisol.proxy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
@@ -16,7 +15,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Exchange extends LoopMember implements RequestHandler {
   /** The upstream keeps working for a client that has left, so its permit is kept for this long. */
   private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
-
-  private static final AsciiString TIMEOUT_HEADER =
-      AsciiString.cached(ContextHeaders.TIMEOUT_HEADER);
-  private static final AsciiString RETRY_HEADER = AsciiString.cached(ContextHeaders.RETRY_HEADER);
 
   private final ProxyLoop loop;
   private final ProxyControls controls;
@@ -73,8 +67,8 @@ final class Exchange extends LoopMember implements RequestHandler {
     try {
       context =
           controls.contextHeaders.readContext(
-              headers.get(TIMEOUT_HEADER),
-              headers.get(RETRY_HEADER),
+              headers.get(ContextHeaderNames.TIMEOUT),
+              headers.get(ContextHeaderNames.RETRY),
               match.priority(),
               NanoClock.SYSTEM,
               arrivalNanos);

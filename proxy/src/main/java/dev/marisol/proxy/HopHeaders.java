@@ -3,6 +3,7 @@ package dev.marisol.proxy;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.util.AsciiString;
 
 /** The headers that describe one connection, and are not forwarded (RFC 9110, section 7.6.1). */
@@ -41,10 +42,10 @@ final class HopHeaders {
             String.join(",", headers.getAll(HttpHeaderNames.TRANSFER_ENCODING)));
   }
 
-  static void addWebSocketUpgrade(HttpHeaders headers) {
-    headers
-        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
-        .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET);
+  static void addWebSocketUpgrade(HttpMessage head) {
+    HeaderList.of(head)
+        .setValid(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
+        .setValid(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET);
   }
 
   private static void removeListed(HttpHeaders headers, String options) {

@@ -10,13 +10,11 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -44,12 +42,12 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       new Problem(
           HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
           "too_large",
-          "the headers exceed " + Limits.MAX_HEADER_BYTES + " bytes");
+          "the headers exceed " + Limits.MAX_HEADER_BYTES + " bytes or " + Limits.MAX_HEADER_COUNT + " fields");
 
   private final Channel channel;
   private final ProxyLoop loop;
   private final RequestRewriter rewriter;
-  private final Http1Writer writer;
+  private final Http1Writer<HttpResponse> writer;
   private final LoopMember member = LoopMember.of(this::checkTimeouts);
 
   /** The decoded parts of requests that arrived before the previous response ended. */
@@ -61,6 +59,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   /** A request without a body, which starts when the decoder ends its message. */
   private @Nullable HttpRequest bodilessHead;
 
+  private boolean isReading = true;
   private boolean isReadingBody;
   private boolean isHeadRequest;
   private boolean isHttp10;
@@ -70,18 +69,11 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   private boolean isClosing;
   private long idleSinceNanos;
 
-  private final class ResponseEncoder extends HttpResponseEncoder {
-    @Override
-    protected boolean isContentAlwaysEmpty(HttpResponse response) {
-      return isHeadRequest || super.isContentAlwaysEmpty(response);
-    }
-  }
-
   private Http1ClientConnection(Channel channel, ProxyLoop loop) {
     this.channel = channel;
     this.loop = loop;
     rewriter = new RequestRewriter(channel, loop.controls.settings);
-    writer = new Http1Writer(channel, loop);
+    writer = Http1Writer.forResponses(loop, () -> isHeadRequest);
     idleSinceNanos = loop.getCoarseNanos();
   }
 
@@ -89,10 +81,11 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     Http1ClientConnection connection = new Http1ClientConnection(channel, loop);
     ClosingHandler.addHandlers(
         channel.pipeline(),
-        connection.new ResponseEncoder(),
+        connection.writer.encoder,
         new HttpRequestDecoder(Limits.createDecoderConfig()),
         connection);
-    loop.addMember(connection.member);
+    connection.writer.attachTo(channel.pipeline());
+ loop.addMember(connection.member);
   }
 
   @Override
@@ -203,44 +196,44 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     if (Responses.isInformational(head)) {
       awaitsContinue &= head.status().code() != HttpResponseStatus.CONTINUE.code();
       if (!isHttp10) {
-        writer.writePart(head);
-        writer.writePart(LastHttpContent.EMPTY_LAST_CONTENT);
+        writer.writeHead(head);
+        writer.writeContent(LastHttpContent.EMPTY_LAST_CONTENT);
       }
       return;
     }
     hasResponseBegun = true;
     addFramingHeaders(head, isLast);
-    writer.writePart(head);
+    writer.writeHead(head);
     if (isLast) {
       writeContent(LastHttpContent.EMPTY_LAST_CONTENT);
     }
   }
 
   private void addFramingHeaders(HttpResponse head, boolean isLast) {
-    HttpHeaders headers = head.headers();
+ HeaderList headers = HeaderList.of(head);
     if (!headers.contains(HttpHeaderNames.CONTENT_LENGTH)
         && !Responses.isBodiless(head, isHeadRequest)) {
       if (isLast) {
-        headers.addInt(HttpHeaderNames.CONTENT_LENGTH, 0);
+        headers.addValid(HttpHeaderNames.CONTENT_LENGTH, HttpHeaderValues.ZERO);
       } else if (isHttp10) {
         isKeptAlive = false;
       } else {
-        headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        headers.addValid(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
       }
     }
     // A client that got no 100 Continue may or may not send its body.
     isKeptAlive &= !awaitsContinue && !loop.isDraining();
     if (!isKeptAlive) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+      headers.addValid(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (isHttp10) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+      headers.addValid(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
   }
 
   @Override
   public void writeContent(HttpContent content) {
     boolean isLast = content instanceof LastHttpContent;
-    writer.writePart(content);
+    writer.writeContent(content);
     if (isLast) {
       endResponse();
     }
@@ -287,8 +280,9 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       abort();
       return;
     }
-    HopHeaders.addWebSocketUpgrade(response.headers());
-    writer.writePart(response);
+    HopHeaders.addWebSocketUpgrade(response);
+    writer.writeHead(response);
+ writer.flushNow();
     loop.removeMember(member);
     Tunnel.joinChannels(channel, upstream);
   }
@@ -300,14 +294,19 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
 
   @Override
   public void setReading(boolean isReading) {
-    channel.config().setAutoRead(isReading && backlog.isEmpty());
+    boolean newValue = isReading && backlog.isEmpty();
+    if (this.isReading != newValue) {
+      this.isReading = newValue;
+      channel.config().setAutoRead(newValue);
+    }
   }
 
   @Override
   public void abort() {
     handler = null;
     isClosing = true;
-    channel.flush().close();
+    writer.flushNow();
+ channel.close();
   }
 
   @Override

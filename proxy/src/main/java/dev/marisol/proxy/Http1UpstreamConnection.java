@@ -1,7 +1,6 @@
 package dev.marisol.proxy;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -13,7 +12,6 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,7 +19,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +29,13 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   private final Channel channel;
   private final ProxyLoop loop;
   private final UpstreamPool pool;
-  private final Http1Writer writer;
+  private final Http1Writer<HttpRequest> writer;
   private @Nullable UpstreamListener listener;
 
   /** A head without a body, which is delivered when the decoder ends its message. */
   private @Nullable HttpResponse bodilessHead;
 
+  private boolean isReading = true;
   private boolean isHeadRequest;
   private boolean isRequestComplete;
   private boolean isKeptAlive;
@@ -69,29 +67,18 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** The stock encoder would write each byte of the target above 127 as two bytes of UTF-8. */
-  private static final class RequestEncoder extends HttpRequestEncoder {
-    private static final byte[] LINE_END = " HTTP/1.1\r\n".getBytes(StandardCharsets.US_ASCII);
-
-    @Override
-    protected void encodeInitialLine(ByteBuf buffer, HttpRequest request) {
-      ByteBufUtil.copy(request.method().asciiName(), buffer);
-      buffer.writeByte(' ').writeCharSequence(request.uri(), StandardCharsets.ISO_8859_1);
-      buffer.writeBytes(LINE_END);
-    }
-  }
-
   private Http1UpstreamConnection(Channel channel, ProxyLoop loop, UpstreamPool pool) {
     this.channel = channel;
     this.loop = loop;
     this.pool = pool;
-    writer = new Http1Writer(channel, loop);
+    writer = Http1Writer.forRequests(loop);
   }
 
   static Http1UpstreamConnection install(Channel channel, ProxyLoop loop, UpstreamPool pool) {
     Http1UpstreamConnection connection = new Http1UpstreamConnection(channel, loop, pool);
     ClosingHandler.addHandlers(
-        channel.pipeline(), new RequestEncoder(), connection.new ResponseDecoder(), connection);
+        channel.pipeline(), connection.writer.encoder, connection.new ResponseDecoder(), connection);
+ connection.writer.attachTo(channel.pipeline());
     return connection;
   }
 
@@ -116,21 +103,21 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     isHeadRequest = head.method().equals(HttpMethod.HEAD);
     isRequestComplete = isLast;
     if (Objects.requireNonNull(listener).getRequest().isWebSocket()) {
-      HopHeaders.addWebSocketUpgrade(head.headers());
+      HopHeaders.addWebSocketUpgrade(head);
     }
     if (!isLast && !head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)) {
-      head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      HeaderList.of(head).setValid(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     }
-    writer.writePart(head);
+    writer.writeHead(head);
     if (isLast) {
-      writer.writePart(LastHttpContent.EMPTY_LAST_CONTENT);
+      writer.writeContent(LastHttpContent.EMPTY_LAST_CONTENT);
     }
   }
 
   @Override
   public void writeContent(HttpContent content) {
     isRequestComplete = content instanceof LastHttpContent;
-    writer.writePart(content);
+    writer.writeContent(content);
   }
 
   @Override
@@ -140,7 +127,10 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void setReading(boolean isReading) {
-    channel.config().setAutoRead(isReading);
+    if (this.isReading != isReading) {
+      this.isReading = isReading;
+      channel.config().setAutoRead(isReading);
+    }
   }
 
   @Override

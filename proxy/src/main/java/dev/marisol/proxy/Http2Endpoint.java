@@ -8,7 +8,9 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -19,6 +21,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -151,9 +154,11 @@ abstract class Http2Endpoint extends Http2EventAdapter {
   Http2Endpoint(Channel channel, ProxyLoop loop, boolean isServer) {
     this.channel = channel;
     this.loop = loop;
-    flush = loop.new DeferredFlush(channel);
+    flush = loop.new DeferredFlush(channel::flush);
     idleSinceNanos = loop.getCoarseNanos();
     connection = new DefaultHttp2Connection(isServer);
+    // RFC 9113 deprecates the priority tree that Netty's default distributor maintains.
+    connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
     streamKey = connection.newKey();
     Http2Settings settings =
         new Http2Settings()
@@ -234,7 +239,7 @@ abstract class Http2Endpoint extends Http2EventAdapter {
       throws Http2Exception {
     try {
       readHeaders(streamId, headers, isLast);
-    } catch (IllegalArgumentException malformed) {
+    } catch (IllegalArgumentException | TooLongHttpHeaderException malformed) {
       throw Http2Exception.streamError(
           streamId, Http2Error.PROTOCOL_ERROR, malformed, "malformed headers");
     }

@@ -12,10 +12,9 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
-import java.util.Iterator;
 import java.util.Map;
 
 /**
@@ -33,7 +32,7 @@ final class Http2Messages {
     }
     HttpRequest head =
         new DefaultHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method.toString()), path.toString());
+            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method.toString()), path.toString(), new HeaderList());
     HttpHeaders headers = head.headers();
     CharSequence authority = source.authority();
     if (authority != null) {
@@ -56,7 +55,7 @@ final class Http2Messages {
       throw new IllegalArgumentException(":status is required");
     }
     HttpResponse head =
-        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.parseLine(status));
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.parseLine(status), new HeaderList());
     if (!Responses.hasValidStatus(head)
         || head.status().code() == HttpResponseStatus.SWITCHING_PROTOCOLS.code()) {
       throw new IllegalArgumentException(":status is not valid in HTTP/2, got " + status);
@@ -73,28 +72,28 @@ final class Http2Messages {
   }
 
   static Http2Headers writeRequest(HttpRequest head, AsciiString scheme) {
-    Http2Headers target =
-        createHeaders(head.headers())
-            .method(head.method().asciiName())
-            .scheme(scheme)
-            .authority(head.headers().get(HttpHeaderNames.HOST))
-            .path(head.uri());
-    copyHeaders(head.headers(), target).remove(HttpHeaderNames.HOST);
-    return target;
+    HeaderList headers = HeaderList.of(head);
+    return ReadOnlyHttp2Headers.clientHeaders(
+        /* validateHeaders= */ false,
+        head.method().asciiName(),
+        AsciiString.of(head.uri()),
+        scheme,
+        AsciiString.of(headers.get(HttpHeaderNames.HOST)),
+        headers.toHttp2Fields(HttpHeaderNames.HOST));
   }
 
   static Http2Headers writeResponse(HttpResponse head) {
-    return copyHeaders(
-        head.headers(), createHeaders(head.headers()).status(head.status().codeAsText()));
+    return ReadOnlyHttp2Headers.serverHeaders(
+        /* validateHeaders= */ false,
+        head.status().codeAsText(),
+        HeaderList.of(head).toHttp2Fields(AsciiString.EMPTY_STRING));
   }
 
   static Http2Headers writeTrailers(HttpHeaders trailers) {
-    HopHeaders.removeAll(trailers);
-    return copyHeaders(trailers, createHeaders(trailers));
-  }
-
-  private static Http2Headers createHeaders(HttpHeaders source) {
-    return new DefaultHttp2Headers(/* validate= */ false, source.size());
+    HeaderList fields = HeaderList.copyOf(trailers);
+    HopHeaders.removeAll(fields);
+    return ReadOnlyHttp2Headers.trailers(
+        /* validateHeaders= */ false, fields.toHttp2Fields(AsciiString.EMPTY_STRING));
   }
 
   private static void copyHeaders(Http2Headers source, HttpHeaders target) {
@@ -103,14 +102,5 @@ final class Http2Messages {
         target.add(header.getKey(), header.getValue());
       }
     }
-  }
-
-  private static Http2Headers copyHeaders(HttpHeaders source, Http2Headers target) {
-    for (Iterator<Map.Entry<CharSequence, CharSequence>> headers = source.iteratorCharSequence();
-        headers.hasNext(); ) {
-      Map.Entry<CharSequence, CharSequence> header = headers.next();
-      target.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue());
-    }
-    return target;
   }
 }

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 final class Limits {
   static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   static final int MAX_HEADER_BYTES = 64 << 10;
+  static final int MAX_HEADER_COUNT = 256;
   static final int MAX_STREAMS_PER_CONNECTION = 128;
 
   /** Past this many unsent bytes of one body, the proxy stops reading it. */
@@ -32,7 +33,8 @@ final class Limits {
         .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
         .setMaxHeaderSize(MAX_HEADER_BYTES)
         .setMaxChunkSize(MAX_BUFFERED_BYTES)
-        .setStrictLineParsing(true)
+        .setHeadersFactory(HeaderList.FACTORY)
+.setStrictLineParsing(true)
         .setUseRfc9112TransferEncoding(true);
   }
 }

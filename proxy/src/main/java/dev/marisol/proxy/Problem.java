@@ -58,7 +58,7 @@ final class Problem {
   }
 
   void writeTo(ClientStream client, boolean isHeadRequest) {
-    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, new HeaderList());
     head.headers()
         .add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.routing.Route;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -46,11 +45,11 @@ final class ProxyLoop {
    * responses of many upstream connections then reach an HTTP/2 client in one system call.
    */
   final class DeferredFlush {
-    private final Channel channel;
+    private final Runnable action;
     private boolean isPending;
 
-    DeferredFlush(Channel channel) {
-      this.channel = channel;
+    DeferredFlush(Runnable action) {
+ this.action = action;
     }
 
     void request() {
@@ -145,7 +144,7 @@ final class ProxyLoop {
     try {
       for (DeferredFlush flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
         flush.isPending = false;
-        flush.channel.flush();
+        flush.action.run();
       }
     } finally {
       isFlushScheduled = false;

@@ -3,7 +3,6 @@ package dev.marisol.proxy;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the requests of one client connection, and rewrites them for the upstream. */
 final class RequestRewriter {
-  static final AsciiString FORWARDED_FOR = AsciiString.cached("X-Forwarded-For");
-  private static final AsciiString FORWARDED_PROTO = AsciiString.cached("X-Forwarded-Proto");
-  private static final AsciiString FORWARDED_HOST = AsciiString.cached("X-Forwarded-Host");
+  static final AsciiString FORWARDED_FOR = AsciiString.cached("x-forwarded-for");
+  private static final AsciiString FORWARDED_PROTO = AsciiString.cached("x-forwarded-proto");
+  private static final AsciiString FORWARDED_HOST = AsciiString.cached("x-forwarded-host");
 
   /** Servers take these for the word of their proxy, so an untrusted client must not set them. */
   private static final AsciiString[] FORWARDING_NAMES = {
@@ -67,7 +66,7 @@ final class RequestRewriter {
 
   /** Returns why {@code head} cannot be forwarded, or null. Rewrites an absolute target first. */
   @Nullable Problem findProblem(HttpRequest head) {
-    HttpHeaders headers = head.headers();
+ HeaderList headers = HeaderList.of(head);
     if (head.method().equals(HttpMethod.CONNECT)) {
       return CONNECT;
     }
@@ -91,7 +90,7 @@ final class RequestRewriter {
         return BAD_TARGET;
       }
       host = matcher.group(1);
-      headers.set(HttpHeaderNames.HOST, host);
+      headers.setValid(HttpHeaderNames.HOST, host);
       head.setUri("/" + matcher.group(2));
     }
     if (!host.equals(validHost)) {
@@ -105,7 +104,7 @@ final class RequestRewriter {
 
   /** Rewrites the headers of {@code head}, which {@link #findProblem} has accepted. */
   ClientRequest rewriteRequest(HttpRequest head, boolean hasBody) {
-    HttpHeaders headers = head.headers();
+ HeaderList headers = HeaderList.of(head);
     boolean isWebSocket =
         !hasBody
             && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
@@ -118,30 +117,30 @@ final class RequestRewriter {
     HopHeaders.removeAll(headers);
     if (acceptsTrailers) {
       // gRPC servers require it, and the proxy does forward trailers.
-      headers.add(HttpHeaderNames.TE, HttpHeaderValues.TRAILERS);
+      headers.addValid(HttpHeaderNames.TE, HttpHeaderValues.TRAILERS);
     }
     addForwardingHeaders(headers);
     head.setProtocolVersion(HttpVersion.HTTP_1_1);
     return new ClientRequest(head, hasBody, isWebSocket);
   }
 
-  private void addForwardingHeaders(HttpHeaders headers) {
+  private void addForwardingHeaders(HeaderList headers) {
     if (!trustsClient) {
       for (AsciiString name : FORWARDING_NAMES) {
         headers.remove(name);
       }
     }
     if (trustsClient && headers.contains(FORWARDED_FOR)) {
-      headers.set(
+      headers.setValid(
           FORWARDED_FOR, String.join(", ", headers.getAll(FORWARDED_FOR)) + ", " + clientAddress);
     } else {
-      headers.add(FORWARDED_FOR, clientAddress);
+      headers.addValid(FORWARDED_FOR, clientAddress);
     }
     if (!(trustsClient && headers.contains(FORWARDED_PROTO))) {
-      headers.add(FORWARDED_PROTO, scheme);
+      headers.addValid(FORWARDED_PROTO, scheme);
     }
     if (!(trustsClient && headers.contains(FORWARDED_HOST)) && !validHost.isEmpty()) {
-      headers.add(FORWARDED_HOST, validHost);
+      headers.addValid(FORWARDED_HOST, validHost);
     }
   }
 

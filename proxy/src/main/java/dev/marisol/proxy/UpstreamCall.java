@@ -6,7 +6,6 @@ import dev.marisol.controls.routing.Route;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -84,11 +83,11 @@ final class UpstreamCall implements UpstreamListener {
   public void onStreamOpened(MessageStream<HttpRequest> opened, boolean mayBeStale) {
     stream = opened;
     this.mayBeStale = mayBeStale;
-    HttpHeaders headers = request.head().headers();
+    HeaderList headers = HeaderList.of(request.head());
     if (controls.settings.upstreams().rewritesHost() || !headers.contains(HttpHeaderNames.HOST)) {
-      headers.set(HttpHeaderNames.HOST, Objects.requireNonNull(awaitedUpstream).authority);
+      headers.setValid(HttpHeaderNames.HOST, Objects.requireNonNull(awaitedUpstream).authority);
     }
-    ContextHeaders.writeContext(context, headers::set);
+    ContextHeaders.writeContext(context, (name, value) -> headers.setValid(ContextHeaderNames.convertName(name), value));
     opened.writeHead(request.head(), body == null);
     writeBody();
     exchange.updateClientReading();
