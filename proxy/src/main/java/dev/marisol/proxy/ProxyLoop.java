@@ -29,6 +29,7 @@ final class ProxyLoop {
 
   final EventLoop eventLoop;
   final ProxyControls controls;
+  final LagCompensator lagCompensator;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
   private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
@@ -56,10 +57,7 @@ final class ProxyLoop {
       if (!isPending) {
         isPending = true;
         pendingFlushes.add(this);
-        if (!isFlushScheduled) {
-          isFlushScheduled = true;
-          eventLoop.execute(flushTask);
-        }
+        scheduleFlush();
       }
     }
   }
@@ -67,6 +65,7 @@ final class ProxyLoop {
   ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
     this.eventLoop = eventLoop;
     this.controls = controls;
+    lagCompensator = new LagCompensator(System::nanoTime, task -> { var unused = eventLoop.schedule(task, 1, MILLISECONDS); });
     pools =
         controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
@@ -140,6 +139,13 @@ final class ProxyLoop {
     }
   }
 
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      eventLoop.execute(flushTask);
+    }
+  }
+
   private void flushChannels() {
     try {
       for (DeferredFlush flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
@@ -149,6 +155,7 @@ final class ProxyLoop {
     } finally {
       isFlushScheduled = false;
     }
+    lagCompensator.endIteration();
   }
 
   /** Logs {@code cause} unless a peer or the network can cause it. */

@@ -38,6 +38,12 @@ public final class ProxyServer implements AutoCloseable {
   /** The JVM caches each answer too, by default for 30 s. */
   private static final long RESOLVE_PERIOD_SECONDS = 5;
 
+  /**
+   * The default of nginx. A saturated loop accepts slowly, and from the kernel's usual 4,096 it would
+   * accept only connections whose clients have timed out. See journal/proxy.md.
+   */
+  private static final int ACCEPT_QUEUE_LENGTH = 511;
+
   private static final int MAX_CONNECTION_COUNT = 100_000;
   private static final int RESERVED_FILE_COUNT = 256;
   private static final long DRAIN_POLL_MILLIS = 10;
@@ -109,7 +115,8 @@ public final class ProxyServer implements AutoCloseable {
         new ServerBootstrap()
             .group(group)
             .channelFactory(Transport.getServerFactory())
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
+.childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
