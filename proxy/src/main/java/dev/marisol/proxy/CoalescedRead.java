@@ -167,7 +167,8 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     if (result != null && !Responses.isInformational(head)) {
       if (isShareable(head)) {
         // The garbage collector frees a buffer that wraps an array.
-        ByteBuf body = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, MAX_SHARED_BYTES);
+        ByteBuf body =
+            new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, MAX_SHARED_BYTES);
         copy = new SharedResponse(head.status(), head.headers().copy(), body);
         headNanos = loop.getCoarseNanos();
         loop.addMember(this);

@@ -30,11 +30,15 @@ public final class ControlSocket implements AutoCloseable {
     this.channel = channel;
   }
 
-  /** Opens the socket of the proxy on {@code port}, and passes each requested mode to {@code target}. */
+  /**
+   * Opens the socket of the proxy on {@code port}, and passes each requested mode to {@code
+   * target}.
+   */
   public static ControlSocket open(int port, Consumer<Mode> target) throws IOException {
     Path file = Files.createTempDirectory(getDirectoryPrefix(port)).resolve(SOCKET_NAME);
     ServerSocketChannel channel =
-        ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(file));
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+            .bind(UnixDomainSocketAddress.of(file));
     ControlSocket socket = new ControlSocket(file, channel);
     Thread thread = new Thread(() -> socket.serveRequests(target), "proxy-control");
     thread.setDaemon(true);
@@ -79,7 +83,8 @@ public final class ControlSocket implements AutoCloseable {
           Channels.newOutputStream(connection).write(ordinal);
         }
       } catch (IOException failure) {
-        // The requester gets no confirmation and reports that. The pause bounds a repeating failure.
+        // The requester gets no confirmation and reports that. The pause bounds a repeating
+        // failure.
         LockSupport.parkNanos(MILLISECONDS.toNanos(100));
       }
     }

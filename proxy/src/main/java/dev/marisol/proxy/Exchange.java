@@ -101,7 +101,7 @@ final class Exchange extends LoopMember implements RequestHandler {
       sendProblem(Problem.getShed(reason));
     } else {
       permit = decided;
- loop.lagCompensator.addPermit(decided);
+      loop.lagCompensator.addPermit(decided);
       if (isUploading()) {
         decided.pause();
       }
@@ -135,7 +135,8 @@ final class Exchange extends LoopMember implements RequestHandler {
   void updateClientReading() {
     if (client != null && body != null) {
       client.setReading(
-          body.isComplete() || (call != null && call.hasStream() ? call.isWritable() : !body.isFull()));
+          body.isComplete()
+              || (call != null && call.hasStream() ? call.isWritable() : !body.isFull()));
     }
   }
 
@@ -234,7 +235,8 @@ final class Exchange extends LoopMember implements RequestHandler {
   @Override
   void checkTimeouts(long nowNanos) {
     long idleNanos = nowNanos - progressNanos - ProxyLoop.SWEEP_PERIOD_NANOS;
-    if (idleNanos < (client == null ? ABANDONED_NANOS : controls.settings.idleTimeout().toNanos())) {
+    if (idleNanos
+        < (client == null ? ABANDONED_NANOS : controls.settings.idleTimeout().toNanos())) {
       return;
     }
     if (hasResponseBegun || (isUploading() && call != null && call.isWritable())) {

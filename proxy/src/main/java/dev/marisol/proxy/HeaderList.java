@@ -55,7 +55,9 @@ final class HeaderList extends HttpHeaders {
 
   static HeaderList copyOf(HttpHeaders headers) {
     HeaderList list = new HeaderList();
-    headers.iteratorCharSequence().forEachRemaining(field -> list.addValid(field.getKey(), field.getValue()));
+    headers
+        .iteratorCharSequence()
+        .forEachRemaining(field -> list.addValid(field.getKey(), field.getValue()));
     return list;
   }
 
@@ -119,7 +121,10 @@ final class HeaderList extends HttpHeaders {
     return offset + text.length();
   }
 
-  /** Returns the names, in lower case, and values for HTTP/2, without the fields {@code skippedName}. */
+  /**
+   * Returns the names, in lower case, and values for HTTP/2, without the fields {@code
+   * skippedName}.
+   */
   AsciiString[] toHttp2Fields(CharSequence skippedName) {
     AsciiString[] fields = new AsciiString[partCount];
     int fieldCount = 0;

@@ -42,7 +42,11 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       new Problem(
           HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
           "too_large",
-          "the headers exceed " + Limits.MAX_HEADER_BYTES + " bytes or " + Limits.MAX_HEADER_COUNT + " fields");
+          "the headers exceed "
+              + Limits.MAX_HEADER_BYTES
+              + " bytes or "
+              + Limits.MAX_HEADER_COUNT
+              + " fields");
 
   private final Channel channel;
   private final ProxyLoop loop;
@@ -85,7 +89,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
         new HttpRequestDecoder(Limits.createDecoderConfig()),
         connection);
     connection.writer.attachTo(channel.pipeline());
- loop.addMember(connection.member);
+    loop.addMember(connection.member);
   }
 
   @Override
@@ -210,7 +214,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   }
 
   private void addFramingHeaders(HttpResponse head, boolean isLast) {
- HeaderList headers = HeaderList.of(head);
+    HeaderList headers = HeaderList.of(head);
     if (!headers.contains(HttpHeaderNames.CONTENT_LENGTH)
         && !Responses.isBodiless(head, isHeadRequest)) {
       if (isLast) {
@@ -282,7 +286,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     }
     HopHeaders.addWebSocketUpgrade(response);
     writer.writeHead(response);
- writer.flushNow();
+    writer.flushNow();
     loop.removeMember(member);
     Tunnel.joinChannels(channel, upstream);
   }
@@ -306,7 +310,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     handler = null;
     isClosing = true;
     writer.flushNow();
- channel.close();
+    channel.close();
   }
 
   @Override

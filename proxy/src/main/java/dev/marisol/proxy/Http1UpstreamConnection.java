@@ -77,8 +77,11 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   static Http1UpstreamConnection install(Channel channel, ProxyLoop loop, UpstreamPool pool) {
     Http1UpstreamConnection connection = new Http1UpstreamConnection(channel, loop, pool);
     ClosingHandler.addHandlers(
-        channel.pipeline(), connection.writer.encoder, connection.new ResponseDecoder(), connection);
- connection.writer.attachTo(channel.pipeline());
+        channel.pipeline(),
+        connection.writer.encoder,
+        connection.new ResponseDecoder(),
+        connection);
+    connection.writer.attachTo(channel.pipeline());
     return connection;
   }
 

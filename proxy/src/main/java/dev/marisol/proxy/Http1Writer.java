@@ -63,7 +63,10 @@ final class Http1Writer<H extends HttpMessage> {
               @Override
               protected void encodeInitialLine(ByteBuf buffer, HttpRequest head) {
                 ByteBufUtil.copy(head.method().asciiName(), buffer);
-                buffer.writeByte(' ').writeBytes(head.uri().getBytes(ISO_8859_1)).writeBytes(REQUEST_LINE_END);
+                buffer
+                    .writeByte(' ')
+                    .writeBytes(head.uri().getBytes(ISO_8859_1))
+                    .writeBytes(REQUEST_LINE_END);
               }
 
               @Override
@@ -73,8 +76,13 @@ final class Http1Writer<H extends HttpMessage> {
             },
         (head, last) ->
             new DefaultFullHttpRequest(
-                head.protocolVersion(), head.method(), head.uri(), last.content(), head.headers(),
-                last.trailingHeaders(), /* validateRequestLine= */ false));
+                head.protocolVersion(),
+                head.method(),
+                head.uri(),
+                last.content(),
+                head.headers(),
+                last.trailingHeaders(),
+                /* validateRequestLine= */ false));
   }
 
   static Http1Writer<HttpResponse> forResponses(ProxyLoop loop, BooleanSupplier isHeadRequest) {
@@ -94,7 +102,10 @@ final class Http1Writer<H extends HttpMessage> {
             },
         (head, last) ->
             new DefaultFullHttpResponse(
-                head.protocolVersion(), head.status(), last.content(), head.headers(),
+                head.protocolVersion(),
+                head.status(),
+                last.content(),
+                head.headers(),
                 last.trailingHeaders()));
   }
 
@@ -105,7 +116,8 @@ final class Http1Writer<H extends HttpMessage> {
 
   /** The encoder appends a body to the head's buffer if that has room for it. */
   private void encodeHeaders(HttpHeaders headers, ByteBuf buffer) {
-    byte[] lines = (headers instanceof HeaderList list ? list : HeaderList.copyOf(headers)).encodeLines();
+    byte[] lines =
+        (headers instanceof HeaderList list ? list : HeaderList.copyOf(headers)).encodeLines();
     buffer.ensureWritable(lines.length + "\r\n".length() + copiedBytes).writeBytes(lines);
     copiedBytes = 0;
   }

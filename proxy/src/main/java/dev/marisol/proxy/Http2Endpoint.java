@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * rest of a request.
  */
 abstract class Http2Endpoint extends Http2EventAdapter {
-  /** Netty's default of 200 resets in 30 s would disconnect a busy client whose requests time out. */
+  /**
+   * Netty's default of 200 resets in 30 s would disconnect a busy client whose requests time out.
+   */
   private static final int MAX_RESETS_PER_SECOND = 2000;
 
   final ProxyLoop loop;
@@ -158,7 +160,11 @@ abstract class Http2Endpoint extends Http2EventAdapter {
     idleSinceNanos = loop.getCoarseNanos();
     connection = new DefaultHttp2Connection(isServer);
     // RFC 9113 deprecates the priority tree that Netty's default distributor maintains.
-    connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
+    connection
+        .remote()
+        .flowController(
+            new DefaultHttp2RemoteFlowController(
+                connection, new UniformStreamByteDistributor(connection)));
     streamKey = connection.newKey();
     Http2Settings settings =
         new Http2Settings()

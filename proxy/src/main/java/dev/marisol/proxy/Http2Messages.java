@@ -32,7 +32,10 @@ final class Http2Messages {
     }
     HttpRequest head =
         new DefaultHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method.toString()), path.toString(), new HeaderList());
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(method.toString()),
+            path.toString(),
+            new HeaderList());
     HttpHeaders headers = head.headers();
     CharSequence authority = source.authority();
     if (authority != null) {
@@ -44,7 +47,8 @@ final class Http2Messages {
     }
     copyHeaders(source, headers);
     if (headers.contains(HttpHeaderNames.COOKIE)) {
-      headers.set(HttpHeaderNames.COOKIE, String.join("; ", headers.getAll(HttpHeaderNames.COOKIE)));
+      headers.set(
+          HttpHeaderNames.COOKIE, String.join("; ", headers.getAll(HttpHeaderNames.COOKIE)));
     }
     return head;
   }
@@ -55,7 +59,8 @@ final class Http2Messages {
       throw new IllegalArgumentException(":status is required");
     }
     HttpResponse head =
-        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.parseLine(status), new HeaderList());
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.parseLine(status), new HeaderList());
     if (!Responses.hasValidStatus(head)
         || head.status().code() == HttpResponseStatus.SWITCHING_PROTOCOLS.code()) {
       throw new IllegalArgumentException(":status is not valid in HTTP/2, got " + status);

@@ -131,7 +131,9 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     scheme = (upstream.address.usesTls() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
   }
 
-  /** Calls {@code onReady} once: with the connection, or with null if the server sent no settings. */
+  /**
+   * Calls {@code onReady} once: with the connection, or with null if the server sent no settings.
+   */
   static void install(
       Channel channel,
       ProxyLoop loop,

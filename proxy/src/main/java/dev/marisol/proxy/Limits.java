@@ -34,7 +34,7 @@ final class Limits {
         .setMaxHeaderSize(MAX_HEADER_BYTES)
         .setMaxChunkSize(MAX_BUFFERED_BYTES)
         .setHeadersFactory(HeaderList.FACTORY)
-.setStrictLineParsing(true)
+        .setStrictLineParsing(true)
         .setUseRfc9112TransferEncoding(true);
   }
 }

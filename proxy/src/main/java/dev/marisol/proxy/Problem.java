@@ -17,13 +17,16 @@ import java.util.Objects;
 /** A response of the proxy itself, with the same body as the library's servlet filter sends. */
 final class Problem {
   static final Problem UNREACHABLE =
-      new Problem(HttpResponseStatus.BAD_GATEWAY, "upstream_unreachable", "the request was not sent");
+      new Problem(
+          HttpResponseStatus.BAD_GATEWAY, "upstream_unreachable", "the request was not sent");
   static final Problem UPSTREAM_FAILED =
       new Problem(
           HttpResponseStatus.BAD_GATEWAY, "upstream_failed", "the request may have been executed");
   static final Problem UPSTREAM_TIMEOUT =
       new Problem(
-          HttpResponseStatus.GATEWAY_TIMEOUT, "upstream_timeout", "the request may have been executed");
+          HttpResponseStatus.GATEWAY_TIMEOUT,
+          "upstream_timeout",
+          "the request may have been executed");
   static final Problem BODY_TIMEOUT =
       new Problem(HttpResponseStatus.REQUEST_TIMEOUT, "body_timeout", "the body is incomplete");
 
@@ -33,7 +36,8 @@ final class Problem {
 
   static {
     for (ShedReason reason : ShedReason.values()) {
-      SHEDS.put(reason, new Problem(HttpResponseStatus.TOO_MANY_REQUESTS, "shed", reason.getName()));
+      SHEDS.put(
+          reason, new Problem(HttpResponseStatus.TOO_MANY_REQUESTS, "shed", reason.getName()));
     }
   }
 

@@ -50,7 +50,7 @@ final class ProxyLoop {
     private boolean isPending;
 
     DeferredFlush(Runnable action) {
- this.action = action;
+      this.action = action;
     }
 
     void request() {
@@ -65,9 +65,13 @@ final class ProxyLoop {
   ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
     this.eventLoop = eventLoop;
     this.controls = controls;
-    lagCompensator = new LagCompensator(System::nanoTime, task -> { var unused = eventLoop.schedule(task, 1, MILLISECONDS); });
-    pools =
-        controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
+    lagCompensator =
+        new LagCompensator(
+            System::nanoTime,
+            task -> {
+              var unused = eventLoop.schedule(task, 1, MILLISECONDS);
+            });
+    pools = controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
         eventLoop.scheduleWithFixedDelay(
             this::sweepMembers, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, NANOSECONDS);
@@ -148,7 +152,9 @@ final class ProxyLoop {
 
   private void flushChannels() {
     try {
-      for (DeferredFlush flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
+      for (DeferredFlush flush = pendingFlushes.poll();
+          flush != null;
+          flush = pendingFlushes.poll()) {
         flush.isPending = false;
         flush.action.run();
       }

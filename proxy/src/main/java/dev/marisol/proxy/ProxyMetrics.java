@@ -45,7 +45,9 @@ final class ProxyMetrics {
 
   void registerGate(WorkerGate gate) {
     registerCounter(
-        "admitted", "Requests that the gate admitted.", out -> out.call((double) gate.getAdmittedCount()));
+        "admitted",
+        "Requests that the gate admitted.",
+        out -> out.call((double) gate.getAdmittedCount()));
     registerCounter(
         "shed",
         "Requests that the gate shed, or in observe-only mode would have shed.",

@@ -39,8 +39,8 @@ public final class ProxyServer implements AutoCloseable {
   private static final long RESOLVE_PERIOD_SECONDS = 5;
 
   /**
-   * The default of nginx. A saturated loop accepts slowly, and from the kernel's usual 4,096 it would
-   * accept only connections whose clients have timed out. See journal/proxy.md.
+   * The default of nginx. A saturated loop accepts slowly, and from the kernel's usual 4,096 it
+   * would accept only connections whose clients have timed out. See journal/proxy.md.
    */
   private static final int ACCEPT_QUEUE_LENGTH = 511;
 
@@ -110,13 +110,14 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private void bindAddresses(ProxySettings settings) throws IOException {
-    SslContext tls = settings.tls() == null ? null : TlsContexts.createServerContext(settings.tls());
+    SslContext tls =
+        settings.tls() == null ? null : TlsContexts.createServerContext(settings.tls());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
             .channelFactory(Transport.getServerFactory())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
-.childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -147,7 +148,8 @@ public final class ProxyServer implements AutoCloseable {
 
   private static IOException createBindFailure(InetSocketAddress address, Throwable cause) {
     return new IOException(
-        "cannot listen on %s: %s".formatted(NetUtil.toSocketAddressString(address), cause.getMessage()),
+        "cannot listen on %s: %s"
+            .formatted(NetUtil.toSocketAddressString(address), cause.getMessage()),
         cause);
   }
 

@@ -43,9 +43,12 @@ final class RequestRewriter {
       Problem.createBadRequest("a request must have exactly one valid Host header");
   private static final Problem UNKNOWN_CODING =
       new Problem(
-          HttpResponseStatus.NOT_IMPLEMENTED, "not_implemented", "Transfer-Encoding must be chunked");
+          HttpResponseStatus.NOT_IMPLEMENTED,
+          "not_implemented",
+          "Transfer-Encoding must be chunked");
   private static final Problem CONNECT =
-      new Problem(HttpResponseStatus.NOT_IMPLEMENTED, "not_implemented", "CONNECT is not supported");
+      new Problem(
+          HttpResponseStatus.NOT_IMPLEMENTED, "not_implemented", "CONNECT is not supported");
 
   private final AsciiString clientAddress;
   private final AsciiString scheme;
@@ -66,7 +69,7 @@ final class RequestRewriter {
 
   /** Returns why {@code head} cannot be forwarded, or null. Rewrites an absolute target first. */
   @Nullable Problem findProblem(HttpRequest head) {
- HeaderList headers = HeaderList.of(head);
+    HeaderList headers = HeaderList.of(head);
     if (head.method().equals(HttpMethod.CONNECT)) {
       return CONNECT;
     }
@@ -104,7 +107,7 @@ final class RequestRewriter {
 
   /** Rewrites the headers of {@code head}, which {@link #findProblem} has accepted. */
   ClientRequest rewriteRequest(HttpRequest head, boolean hasBody) {
- HeaderList headers = HeaderList.of(head);
+    HeaderList headers = HeaderList.of(head);
     boolean isWebSocket =
         !hasBody
             && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)

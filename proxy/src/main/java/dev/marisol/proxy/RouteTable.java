@@ -15,8 +15,7 @@ final class RouteTable {
   static final String OTHER_ROUTE = "other";
 
   /** A segment that a server may resolve to the parent directory. */
-  private static final Pattern PARENT_SEGMENT =
-      Pattern.compile("(?i)(/|\\\\|%2f|%5c)(\\.|%2e){2}");
+  private static final Pattern PARENT_SEGMENT = Pattern.compile("(?i)(/|\\\\|%2f|%5c)(\\.|%2e){2}");
 
   /**
    * How a request is treated.

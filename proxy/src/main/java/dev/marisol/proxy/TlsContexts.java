@@ -21,11 +21,12 @@ final class TlsContexts {
 
   static SslContext createServerContext(ProxySettings.Tls tls) throws IOException {
     try {
-      SslContext context = SslContextBuilder.forServer(tls.certificateFile().toFile(), tls.keyFile().toFile())
-          .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
-          .applicationProtocolConfig(
-              createAlpn(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1))
-          .build();
+      SslContext context =
+          SslContextBuilder.forServer(tls.certificateFile().toFile(), tls.keyFile().toFile())
+              .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+              .applicationProtocolConfig(
+                  createAlpn(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1))
+              .build();
       checkHandshake(context);
       return context;
     } catch (IllegalArgumentException | SSLException | DecoderException failure) {
@@ -36,7 +37,7 @@ final class TlsContexts {
     }
   }
 
-    /** A key that does not fit the certificate shows only in a handshake, so one is run in memory. */
+  /** A key that does not fit the certificate shows only in a handshake, so one is run in memory. */
   private static void checkHandshake(SslContext serverContext) throws SSLException {
     SslHandler clientHandler =
         SslContextBuilder.forClient()
@@ -44,7 +45,8 @@ final class TlsContexts {
             .endpointIdentificationAlgorithm(null)
             .build()
             .newHandler(ByteBufAllocator.DEFAULT);
-    EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel server =
+        new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
     EmbeddedChannel client = new EmbeddedChannel(clientHandler);
     try {
       while (!clientHandler.handshakeFuture().isSuccess()) {
@@ -82,7 +84,8 @@ final class TlsContexts {
           .endpointIdentificationAlgorithm(upstreams.verifiesCertificates() ? "HTTPS" : null)
           .build();
     } catch (IllegalArgumentException failure) {
-      throw new IOException("upstream_ca must be a file of PEM certificates, got " + caFile, failure);
+      throw new IOException(
+          "upstream_ca must be a file of PEM certificates, got " + caFile, failure);
     }
   }
 

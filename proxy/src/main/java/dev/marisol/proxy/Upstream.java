@@ -171,7 +171,8 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
       LOGGER.warn(
           "No connection to the upstream {}: {}",
           address,
-          (cause.getCause() instanceof CertificateException rejection ? rejection : cause).getMessage());
+          (cause.getCause() instanceof CertificateException rejection ? rejection : cause)
+              .getMessage());
     }
   }
 

@@ -87,7 +87,8 @@ final class UpstreamCall implements UpstreamListener {
     if (controls.settings.upstreams().rewritesHost() || !headers.contains(HttpHeaderNames.HOST)) {
       headers.setValid(HttpHeaderNames.HOST, Objects.requireNonNull(awaitedUpstream).authority);
     }
-    ContextHeaders.writeContext(context, (name, value) -> headers.setValid(ContextHeaderNames.convertName(name), value));
+    ContextHeaders.writeContext(
+        context, (name, value) -> headers.setValid(ContextHeaderNames.convertName(name), value));
     opened.writeHead(request.head(), body == null);
     writeBody();
     exchange.updateClientReading();

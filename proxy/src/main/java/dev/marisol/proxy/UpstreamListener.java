@@ -18,7 +18,9 @@ interface UpstreamListener extends StreamListener {
    */
   void onStreamOpened(MessageStream<HttpRequest> stream, boolean mayBeStale);
 
-  /** Called if there is no connection, or the server declares that it did not process the request. */
+  /**
+   * Called if there is no connection, or the server declares that it did not process the request.
+   */
   void onNotProcessed();
 
   /** Called with each informational head and then the final one, without hop-by-hop headers. */

@@ -114,7 +114,8 @@ final class UpstreamPool {
     channel.addListener(
         unused -> {
           if (channel.isSuccess()) {
-            Http2UpstreamConnection.install(channel.getNow(), loop, upstream, this::endHttp2Connect);
+            Http2UpstreamConnection.install(
+                channel.getNow(), loop, upstream, this::endHttp2Connect);
           } else {
             endHttp2Connect(null);
           }

@@ -65,8 +65,11 @@ class AdmissionTest {
     int port = proxy.getAddress().getPort();
     try (ControlSocket unused = ControlSocket.open(port, mode -> {});
         DirectoryStream<Path> directories =
-            Files.newDirectoryStream(Path.of(System.getProperty("java.io.tmpdir")), "marisol-proxy-" + port + "-*")) {
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directories.iterator().next())))
+            Files.newDirectoryStream(
+                Path.of(System.getProperty("java.io.tmpdir")), "marisol-proxy-" + port + "-*")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(directories.iterator().next())))
           .isEqualTo("rwx------");
     }
   }
@@ -100,7 +103,9 @@ class AdmissionTest {
   @EnumSource
   void drainAnswersTheRequestsInProgressAndClosesIdleConnections(Hop hop) throws Exception {
     ProxyServer front =
-        hop == Hop.HTTP1 ? proxy : fixture.startProxy(options -> options.usesHttp2 = true, getAddress(proxy));
+        hop == Hop.HTTP1
+            ? proxy
+            : fixture.startProxy(options -> options.usesHttp2 = true, getAddress(proxy));
     RawConnection idle = fixture.connect(proxy);
     RawConnection busy = fixture.connect(front).writeGet("/");
     RawConnection server = upstream.accept();

@@ -48,7 +48,8 @@ class CoalescingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sharesOneResponseEvenIfTheLeaderHasLeft(boolean hasLeft) throws Exception {
-    List<RawConnection> followers = List.of(addFollower(), addFollower("X-Request-Id: 7"), addFollower());
+    List<RawConnection> followers =
+        List.of(addFollower(), addFollower("X-Request-Id: 7"), addFollower());
     if (hasLeft) {
       leader.close();
       waitUntil(() -> readMetric(proxy, "connections") == followers.size());

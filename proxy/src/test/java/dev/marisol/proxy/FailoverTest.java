@@ -36,7 +36,8 @@ class FailoverTest {
   @Test
   void spreadsRequestsEvenly() throws IOException {
     List<TestUpstream> upstreams = List.of(createEcho(), createEcho(), createEcho());
-    RawConnection client = connect(upstreams.stream().map(upstream -> upstream.getAddress()).toArray(String[]::new));
+    RawConnection client =
+        connect(upstreams.stream().map(upstream -> upstream.getAddress()).toArray(String[]::new));
     for (int index = 0; index < 30; index++) {
       client.writeGet("/").readStatus();
     }
@@ -55,7 +56,9 @@ class FailoverTest {
     assertThat(healthy.requestCount).hasValue(20);
 
     reserved.close();
-    fixture.createUpstream(reserved.getLocalPort()).serve((head, server) -> server.writeOk("restarted"));
+    fixture
+        .createUpstream(reserved.getLocalPort())
+        .serve((head, server) -> server.writeOk("restarted"));
     waitUntil(() -> client.writeGet("/").readMessageBody().equals("restarted"));
   }
 
@@ -106,10 +109,14 @@ class FailoverTest {
         client.writeGet("/healthy").readStatus();
       }
       int status = client.writeLines(method + " / HTTP/1.1\nHost: shop\n\n").readStatus();
-      assertThat(status).as(method).isEqualTo(method.equals("GET") ? 200 : failure.isEmpty() ? 502 : 503);
+      assertThat(status)
+          .as(method)
+          .isEqualTo(method.equals("GET") ? 200 : failure.isEmpty() ? 502 : 503);
     }
 
-    assertThat(repeats).singleElement().satisfies(head -> assertThat(head.headers()).contains("retry-attempt: 1"));
+    assertThat(repeats)
+        .singleElement()
+        .satisfies(head -> assertThat(head.headers()).contains("retry-attempt: 1"));
   }
 
   @Test
@@ -142,7 +149,8 @@ class FailoverTest {
     client.writeGet("/").readStatus();
     Thread.sleep(1500);
 
-    assertThat((isWrite ? client.writeLines(WRITE) : client.writeGet("/")).readStatus()).isEqualTo(200);
+    assertThat((isWrite ? client.writeLines(WRITE) : client.writeGet("/")).readStatus())
+        .isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -157,7 +165,8 @@ class FailoverTest {
     RawConnection first = acceptHttp2(upstream);
     assertThat(Http2Frames.readFrame(first, Http2FrameTypes.DATA).payload()).isEqualTo("seat");
     String lastStreamId = isRefused ? "\0\0\0\0" : "\0\0\0\177";
-    first.writeText(Http2Frames.createFrame(Http2FrameTypes.GO_AWAY, 0, 0, lastStreamId + "\0\0\0\0"));
+    first.writeText(
+        Http2Frames.createFrame(Http2FrameTypes.GO_AWAY, 0, 0, lastStreamId + "\0\0\0\0"));
     first.socket.shutdownOutput();
 
     if (isRefused) {

@@ -75,8 +75,14 @@ class ForwardingTest {
       boolean isTrusted, String expectedFor, String expectedProto, int expectedCount)
       throws IOException {
     fixture
-        .connect(fixture.startProxy(options -> options.trustsForwardedHeaders = isTrusted, upstream.getAddress()))
-        .writeGet("/", "X-Forwarded-For: 10.0.0.9", "X-Forwarded-Proto: https", "Forwarded: for=10.0.0.9");
+        .connect(
+            fixture.startProxy(
+                options -> options.trustsForwardedHeaders = isTrusted, upstream.getAddress()))
+        .writeGet(
+            "/",
+            "X-Forwarded-For: 10.0.0.9",
+            "X-Forwarded-Proto: https",
+            "Forwarded: for=10.0.0.9");
 
     Head request = upstream.accept().readHead();
     assertThat(request.listValues("x-forwarded-for")).containsExactly(expectedFor);
@@ -97,16 +103,20 @@ class ForwardingTest {
 
     fixture.connect(proxy).writeGet("/holds/1", "Request-Timeout-Ms: 9000");
     Head critical = upstream.accept().readHead();
-    fixture.connect(proxy).writeGet("/events", "Request-Timeout-Ms: 999999", "Request-Priority: 254");
+    fixture
+        .connect(proxy)
+        .writeGet("/events", "Request-Timeout-Ms: 999999", "Request-Priority: 254");
     Head ordinary = upstream.accept().readHead();
     fixture.connect(proxy).writeGet("/updates");
     Head poll = upstream.accept().readHead();
 
     assertThat(critical.listValues("request-priority")).containsExactly("254");
     assertThat(critical.listValues("host")).containsExactly(upstream.getAddress());
-    assertThat(Integer.parseInt(critical.listValues("request-timeout-ms").get(0))).isBetween(1, 9000);
+    assertThat(Integer.parseInt(critical.listValues("request-timeout-ms").get(0)))
+        .isBetween(1, 9000);
     assertThat(ordinary.listValues("request-priority")).containsExactly("127");
-    assertThat(Integer.parseInt(ordinary.listValues("request-timeout-ms").get(0))).isBetween(9001, 30_000);
+    assertThat(Integer.parseInt(ordinary.listValues("request-timeout-ms").get(0)))
+        .isBetween(9001, 30_000);
     assertThat(poll.listValues("request-timeout-ms")).isEmpty();
   }
 
@@ -114,7 +124,8 @@ class ForwardingTest {
   @EnumSource
   void streamsBothBodiesAndTheirTrailers(Hop hop) throws IOException {
     RawConnection client =
-        connect(hop).writeLines("POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked\n\n2\nab\n");
+        connect(hop)
+            .writeLines("POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked\n\n2\nab\n");
     RawConnection server = upstream.accept();
     Head request = server.readHead();
     assertThat(server.readText(7)).isEqualTo("2\r\nab\r\n");
@@ -138,7 +149,8 @@ class ForwardingTest {
                   case "/head" -> "HTTP/1.1 200 OK\nContent-Length: 5\n\n";
                   case "/unchanged" -> "HTTP/1.1 304 Not Modified\nContent-Length: 5\n\n";
                   case "/empty" -> "HTTP/1.1 204 No Content\n\n";
-                  default -> "HTTP/1.1 103 Early Hints\nLink: </a>\n\nHTTP/1.1 200 OK\nContent-Length: 2\n\nok";
+                  default ->
+                      "HTTP/1.1 103 Early Hints\nLink: </a>\n\nHTTP/1.1 200 OK\nContent-Length: 2\n\nok";
                 }));
     RawConnection client =
         connect(hop)
@@ -158,7 +170,8 @@ class ForwardingTest {
   @EnumSource
   void relaysContinue(Hop hop) throws IOException {
     RawConnection client =
-        connect(hop).writeLines("PUT / HTTP/1.1\nHost: shop\nExpect: 100-continue\nContent-Length: 2\n\n");
+        connect(hop)
+            .writeLines("PUT / HTTP/1.1\nHost: shop\nExpect: 100-continue\nContent-Length: 2\n\n");
     RawConnection server = upstream.accept();
     Head request = server.readHead();
     server.writeLines("HTTP/1.1 100 Continue\n\n");
@@ -223,7 +236,8 @@ class ForwardingTest {
   @EnumSource
   void neverCompletesATruncatedRequest(Hop hop) throws IOException {
     RawConnection client =
-        connect(hop).writeLines("POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked\n\n2\nab\n");
+        connect(hop)
+            .writeLines("POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked\n\n2\nab\n");
     RawConnection server = upstream.accept();
     Head request = server.readHead();
     client.close();
@@ -280,10 +294,13 @@ class ForwardingTest {
   void relaysAWebSocketWithBackpressureAndHoldsNoPermitForIt() throws Exception {
     ProxyServer proxy = fixture.startProxy(Hop.HTTP1, upstream);
     RawConnection client =
-        fixture.connect(proxy).writeGet("/chat", "Connection: keep-alive, Upgrade", "Upgrade: WebSocket");
+        fixture
+            .connect(proxy)
+            .writeGet("/chat", "Connection: keep-alive, Upgrade", "Upgrade: WebSocket");
     RawConnection server = upstream.accept();
     assertThat(server.readHead().headers()).contains("connection: upgrade", "upgrade: websocket");
-    server.writeLines("HTTP/1.1 101 Switching Protocols\nConnection: Upgrade\nUpgrade: websocket\n\nfirst");
+    server.writeLines(
+        "HTTP/1.1 101 Switching Protocols\nConnection: Upgrade\nUpgrade: websocket\n\nfirst");
 
     assertThat(client.readHead().headers()).contains("connection: upgrade", "upgrade: websocket");
     assertThat(client.readText(5)).isEqualTo("first");

@@ -53,7 +53,8 @@ class FramingTest {
     RawConnection client =
         fixture
             .connect(fixture.startProxy(Hop.HTTP1, upstream))
-            .writeText(request.replace("~", "\r\n").replace("^", "\n").replace("#", "x".repeat(70_000)))
+            .writeText(
+                request.replace("~", "\r\n").replace("^", "\n").replace("#", "x".repeat(70_000)))
             .writeGet("/next");
 
     assertThat(client.readStatus()).isEqualTo(expectedStatus);
@@ -62,7 +63,8 @@ class FramingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"zz\r\n", "-1\r\n", "1\r\nabc\r\n", "1;x\na\r\n", "fffffffffffffffff\r\n"})
+  @ValueSource(
+      strings = {"zz\r\n", "-1\r\n", "1\r\nabc\r\n", "1;x\na\r\n", "fffffffffffffffff\r\n"})
   void leavesARequestWithAMalformedChunkIncomplete(String chunk) throws IOException {
     TestUpstream upstream = fixture.createUpstream();
     RawConnection client =
@@ -99,7 +101,8 @@ class FramingTest {
         "SSH-2.0\n\n"
       })
   void answersBadGatewayForAnAmbiguousResponse(String response) throws IOException {
-    TestUpstream upstream = fixture.createUpstream().serve((head, server) -> server.writeLines(response));
+    TestUpstream upstream =
+        fixture.createUpstream().serve((head, server) -> server.writeLines(response));
 
     assertThat(fixture.connect(fixture.startProxy(Hop.HTTP1, upstream)).writeGet("/").readStatus())
         .isEqualTo(502);
@@ -168,6 +171,7 @@ class FramingTest {
             .writeLines("PRI * HTTP/2.0\n\nSM\n\n")
             .writeText(Http2Frames.createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""))
             .writeText(Http2Frames.createRequest(1, fields, body));
-    Http2Frames.readFrame(client, Http2FrameTypes.HEADERS, Http2FrameTypes.RST_STREAM, Http2FrameTypes.GO_AWAY);
+    Http2Frames.readFrame(
+        client, Http2FrameTypes.HEADERS, Http2FrameTypes.RST_STREAM, Http2FrameTypes.GO_AWAY);
   }
 }

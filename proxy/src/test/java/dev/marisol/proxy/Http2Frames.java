@@ -37,7 +37,10 @@ final class Http2Frames {
       }
     }
     return createFrame(
-        Http2FrameTypes.HEADERS, END_HEADERS | (isLast ? END_STREAM : 0), streamId, block.toString());
+        Http2FrameTypes.HEADERS,
+        END_HEADERS | (isLast ? END_STREAM : 0),
+        streamId,
+        block.toString());
   }
 
   static String createRequest(int streamId, String fields, @Nullable String body) {
@@ -51,12 +54,17 @@ final class Http2Frames {
     ByteBuffer header = ByteBuffer.wrap(connection.readText(HEADER_LENGTH).getBytes(ISO_8859_1));
     int lengthAndType = header.getInt();
     return new Frame(
-        lengthAndType & 0xff, header.get(), header.getInt(), connection.readText(lengthAndType >>> 8));
+        lengthAndType & 0xff,
+        header.get(),
+        header.getInt(),
+        connection.readText(lengthAndType >>> 8));
   }
 
   /** Skips to the next frame that has one of {@code types}. */
   static Frame readFrame(RawConnection connection, int... types) throws IOException {
     Frame frame = readNextFrame(connection);
-    return Arrays.stream(types).anyMatch(type -> type == frame.type) ? frame : readFrame(connection, types);
+    return Arrays.stream(types).anyMatch(type -> type == frame.type)
+        ? frame
+        : readFrame(connection, types);
   }
 }

@@ -192,7 +192,9 @@ final class ProxyFixture implements AfterEachCallback {
     Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
     process.getOutputStream().close();
     try {
-      String output = runInBackground(() -> new String(process.getInputStream().readAllBytes(), ISO_8859_1)).get(60, SECONDS);
+      String output =
+          runInBackground(() -> new String(process.getInputStream().readAllBytes(), ISO_8859_1))
+              .get(60, SECONDS);
       assertThat(process.waitFor()).as(output).isZero();
       return output;
     } finally {
@@ -205,9 +207,22 @@ final class ProxyFixture implements AfterEachCallback {
     Path certificate = Files.createTempFile(directory, "certificate", ".pem");
     Path key = Files.createTempFile(directory, "key", ".pem");
     runProgram(
-        "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-        "-subj", "/CN=test", "-addext", "subjectAltName=" + subjectName,
-        "-out", certificate.toString(), "-keyout", key.toString());
+        "openssl",
+        "req",
+        "-x509",
+        "-newkey",
+        "ec",
+        "-pkeyopt",
+        "ec_paramgen_curve:P-256",
+        "-nodes",
+        "-subj",
+        "/CN=test",
+        "-addext",
+        "subjectAltName=" + subjectName,
+        "-out",
+        certificate.toString(),
+        "-keyout",
+        key.toString());
     return new ProxySettings.Tls(certificate, key);
   }
 

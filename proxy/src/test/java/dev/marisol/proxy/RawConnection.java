@@ -71,7 +71,8 @@ final class RawConnection implements AutoCloseable {
     List<String> headers = new ArrayList<>();
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       int colonIndex = line.indexOf(':');
-      headers.add(line.substring(0, colonIndex).toLowerCase(Locale.ROOT) + line.substring(colonIndex));
+      headers.add(
+          line.substring(0, colonIndex).toLowerCase(Locale.ROOT) + line.substring(colonIndex));
     }
     return headers;
   }

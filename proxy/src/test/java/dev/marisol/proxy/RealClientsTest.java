@@ -74,9 +74,14 @@ class RealClientsTest {
     String body = server.readBody(head);
     switch (head.line().split(" ", -1)[1]) {
       case "/" ->
-          server.writeText("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: " + PAGE.length() + "\r\n\r\n" + PAGE);
+          server.writeText(
+              "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: "
+                  + PAGE.length()
+                  + "\r\n\r\n"
+                  + PAGE);
       case "/socket" -> {
-        String key = head.listValues("sec-websocket-key").get(0) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+        String key =
+            head.listValues("sec-websocket-key").get(0) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
         byte[] digest = MessageDigest.getInstance("SHA-1").digest(key.getBytes(ISO_8859_1));
         server.writeLines(
             "HTTP/1.1 101 Switching Protocols\nConnection: Upgrade\nUpgrade: websocket\nSec-WebSocket-Accept: %s\n\n\u0081\5hello"
@@ -107,8 +112,18 @@ class RealClientsTest {
 
     assertThat(
             runProgram(
-                "curl", "-fsSk", "--noproxy", "*", protocolOption, "-T", upload.toString(),
-                "-o", download.toString(), "-w", "%{http_version}", startProxy(usesTls) + "/echo"))
+                "curl",
+                "-fsSk",
+                "--noproxy",
+                "*",
+                protocolOption,
+                "-T",
+                upload.toString(),
+                "-o",
+                download.toString(),
+                "-w",
+                "%{http_version}",
+                startProxy(usesTls) + "/echo"))
         .isEqualTo(expectedVersion);
     assertThat(Files.mismatch(upload, download)).isEqualTo(-1);
   }
@@ -121,7 +136,16 @@ class RealClientsTest {
 
     assertThat(
             runProgram(
-                "h2load", protocolOption, "-n", "2000", "-c", "4", "-m", "8", "-d", body.toString(),
+                "h2load",
+                protocolOption,
+                "-n",
+                "2000",
+                "-c",
+                "4",
+                "-m",
+                "8",
+                "-d",
+                body.toString(),
                 startProxy(usesTls) + "/echo"))
         .contains("status codes: 2000 2xx", "(200000) data");
   }
@@ -132,15 +156,25 @@ class RealClientsTest {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-                "--disable-background-networking", "--disable-component-update", "--disable-sync",
-                "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--ignore-certificate-errors", "--remote-debugging-port=0",
-                "--user-data-dir=" + directory.resolve("profile"), startProxy(/* usesTls= */ true)));
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--ignore-certificate-errors",
+                "--remote-debugging-port=0",
+                "--user-data-dir=" + directory.resolve("profile"),
+                startProxy(/* usesTls= */ true)));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");
     }
-    ProcessBuilder builder = new ProcessBuilder(command)
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
     builder.environment().put("TMPDIR", directory.toString());

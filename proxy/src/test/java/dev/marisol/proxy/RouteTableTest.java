@@ -45,7 +45,8 @@ class RouteTableTest {
   @ParameterizedTest
   @ValueSource(strings = {"holds", "post /holds", "/a/**/b", "/a*", "/a?b", "/a b", ""})
   void refusesAMalformedRoute(String pattern) {
-    assertThatThrownBy(() -> RoutePattern.parse(pattern)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> RoutePattern.parse(pattern))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @ParameterizedTest
@@ -59,7 +60,8 @@ class RouteTableTest {
     RouteTable table = createTable();
     table.learnRoute(HttpMethod.GET, learnedTarget);
 
-    assertThat(table.matchRequest(HttpMethod.GET, target).route().getName()).isEqualTo(expectedName);
+    assertThat(table.matchRequest(HttpMethod.GET, target).route().getName())
+        .isEqualTo(expectedName);
   }
 
   @Test

@@ -28,14 +28,19 @@ class TlsTest {
     "DNS:other.invalid, false, false, false, 200"
   })
   void sendsARequestOnlyToAnUpstreamWithATrustedCertificateForItsName(
-      String subjectName, boolean isTrusted, boolean verifies, boolean usesHttp2, int expectedStatus)
+      String subjectName,
+      boolean isTrusted,
+      boolean verifies,
+      boolean usesHttp2,
+      int expectedStatus)
       throws Exception {
     ProxySettings.Tls identity = createCertificate(directory, subjectName);
     TestUpstream upstream =
         fixture
             .createUpstream()
             .serve((head, server) -> server.writeOk(head.listValues("x-forwarded-proto").get(0)));
-    ProxyServer secure = fixture.startProxy(options -> options.tls = identity, upstream.getAddress());
+    ProxyServer secure =
+        fixture.startProxy(options -> options.tls = identity, upstream.getAddress());
     RawConnection client =
         fixture.connect(
             fixture.startProxy(

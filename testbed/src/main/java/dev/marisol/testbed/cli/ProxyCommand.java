@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
 /** {@code marisol proxy}: the controls in front of a service in any language. */
 @Command(
     name = "proxy",
-    description = "Runs an HTTP reverse proxy that protects a service from overload, until SIGTERM.",
+    description =
+        "Runs an HTTP reverse proxy that protects a service from overload, until SIGTERM.",
     subcommands = ProxyCommand.SwitchCommand.class,
     footerHeading = "%nExamples:%n",
     footer = {
@@ -57,54 +58,90 @@ final class ProxyCommand implements Callable<Integer> {
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Required.")
     String listen;
 
-    @Option(names = "--upstream", paramLabel = "LIST", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--upstream",
+        paramLabel = "LIST",
+        split = ",",
+        hideParamSyntax = true,
         description = "Required. Comma-separated HOST:PORT, or http or https URLs.")
     List<String> upstream;
 
-    @Option(names = "--timeout", paramLabel = "DURATION",
+    @Option(
+        names = "--timeout",
+        paramLabel = "DURATION",
         description = "Your callers' timeout. Without it, queues are sized for 1 s.")
     String timeout;
 
-    @Option(names = "--critical", paramLabel = "ROUTES", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--critical",
+        paramLabel = "ROUTES",
+        split = ",",
+        hideParamSyntax = true,
         description = "Routes that are shed last, such as 'POST /orders/**,/checkout'.")
     List<String> critical;
 
-    @Option(names = "--background", paramLabel = "ROUTES", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--background",
+        paramLabel = "ROUTES",
+        split = ",",
+        hideParamSyntax = true,
         description = "Routes that are shed first.")
     List<String> background;
 
-    @Option(names = "--exempt", paramLabel = "ROUTES", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--exempt",
+        paramLabel = "ROUTES",
+        split = ",",
+        hideParamSyntax = true,
         description = "Routes that are never shed. Default: /healthz,/livez,/readyz.")
     List<String> exempt;
 
-    @Option(names = "--long-poll", paramLabel = "ROUTES", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--long-poll",
+        paramLabel = "ROUTES",
+        split = ",",
+        hideParamSyntax = true,
         description = "Routes that wait for an event. They are no load, and have no deadline.")
     List<String> longPoll;
 
-    @Option(names = "--coalesce", paramLabel = "ROUTES", split = ",", hideParamSyntax = true,
+    @Option(
+        names = "--coalesce",
+        paramLabel = "ROUTES",
+        split = ",",
+        hideParamSyntax = true,
         description = "Routes whose identical concurrent reads share one response.")
     List<String> coalesce;
 
-    @Option(names = "--mode", paramLabel = "MODE",
+    @Option(
+        names = "--mode",
+        paramLabel = "MODE",
         description = "Of admission: enforce (default), observe-only or off.")
     String mode;
 
-    @Option(names = "--metrics", paramLabel = "HOST:PORT",
+    @Option(
+        names = "--metrics",
+        paramLabel = "HOST:PORT",
         description = "Serves Prometheus metrics at /metrics there.")
     String metrics;
 
-    @Option(names = "--tls-certificate", paramLabel = "FILE",
+    @Option(
+        names = "--tls-certificate",
+        paramLabel = "FILE",
         description = "Serves https with this PEM certificate chain.")
     String tlsCertificate;
 
     @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PKCS #8 PEM key.")
     String tlsKey;
 
-    @Option(names = "--upstream-protocol", paramLabel = "NAME",
+    @Option(
+        names = "--upstream-protocol",
+        paramLabel = "NAME",
         description = "http1 (default) or http2.")
     String upstreamProtocol;
 
-    @Option(names = "--upstream-ca", paramLabel = "FILE",
+    @Option(
+        names = "--upstream-ca",
+        paramLabel = "FILE",
         description = "The PEM certificates that sign https upstreams. Default: the JDK's.")
     String upstreamCa;
 
@@ -114,25 +151,34 @@ final class ProxyCommand implements Callable<Integer> {
     @Option(names = "--rewrite-host", description = "Sends the upstream's name as Host.")
     boolean rewriteHost;
 
-    @Option(names = "--trust-forwarded",
+    @Option(
+        names = "--trust-forwarded",
         description = "Keeps the clients' forwarding headers. Only behind your own load balancer.")
     boolean trustForwarded;
 
-    @Option(names = "--idle-timeout", paramLabel = "DURATION",
+    @Option(
+        names = "--idle-timeout",
+        paramLabel = "DURATION",
         description = "Ends a request on which no byte moves for this long. Default: 5m.")
     String idleTimeout;
 
-    @Option(names = "--drain-timeout", paramLabel = "DURATION",
+    @Option(
+        names = "--drain-timeout",
+        paramLabel = "DURATION",
         description = "How long requests may take to end after SIGTERM. Default: 25s.")
     String drainTimeout;
 
-    @Option(names = "--event-loops", paramLabel = "N",
+    @Option(
+        names = "--event-loops",
+        paramLabel = "N",
         description = "Default: half of the processors, and at most 8.")
     String eventLoops;
   }
 
   /** {@code marisol proxy switch}. */
-  @Command(name = "switch", description = "Changes the mode of a proxy that you started on this machine.")
+  @Command(
+      name = "switch",
+      description = "Changes the mode of a proxy that you started on this machine.")
   static final class SwitchCommand implements Callable<Integer> {
     @Spec private CommandSpec spec;
 

@@ -133,7 +133,8 @@ final class RunCommand implements Callable<Integer> {
       ControlLists.validateSets(spec.commandLine(), controlSets, document.resolve(), simulated);
     }
     ControlLists.requireEffect(spec.commandLine(), Variant.readVariants(document));
-    List<PlannedRun> runs = PlannedRun.planRuns(document, serviceOptions.selectControls(document, controlSets));
+    List<PlannedRun> runs =
+        PlannedRun.planRuns(document, serviceOptions.selectControls(document, controlSets));
     for (PlannedRun run : runs) {
       serviceOptions.checkScenario(run.scenario());
       ControlLists.validateSets(

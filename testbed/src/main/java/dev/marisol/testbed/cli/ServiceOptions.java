@@ -47,7 +47,8 @@ final class ServiceOptions {
       return sets;
     }
     List<ControlSet> adapted = sets.stream().map(ServiceSpec::adaptControls).toList();
-    ControlLists.validateSets(spec.commandLine(), adapted, document.resolve(), /* simulated= */ false);
+    ControlLists.validateSets(
+        spec.commandLine(), adapted, document.resolve(), /* simulated= */ false);
     return adapted;
   }
 
@@ -63,7 +64,8 @@ final class ServiceOptions {
     }
     if (hasOption("--controls") && !spec.name().equals("run")) {
       throw new ParameterException(
-          spec.commandLine(), "--controls does not apply to a scenario with a service, except in run");
+          spec.commandLine(),
+          "--controls does not apply to a scenario with a service, except in run");
     }
     for (String option : CHAIN_OPTIONS) {
       if (hasOption(option)) {

@@ -29,7 +29,8 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
   public static Optional<String> findKey(
       Map<String, Expectation> expectations, ControlSet controls) {
     if (controls.equals(ServiceSpec.CONTROLS)) {
-      // The only run is direct. Without an entry for controls off, it is judged as one with them on.
+      // The only run is direct. Without an entry for controls off, it is judged as one with them
+      // on.
       return Stream.of(ControlSet.OFF.name(), ControlSet.ON.name())
           .filter(expectations::containsKey)
           .findFirst();

@@ -31,10 +31,26 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) {
   private static final List<String> KEYS =
       List.of(
-          "listen", "upstream", "timeout", "critical", "background", "exempt", "long_poll",
-          "coalesce", "mode", "metrics", "tls_certificate", "tls_key", "upstream_protocol",
-          "upstream_ca", "upstream_insecure", "rewrite_host", "trust_forwarded", "idle_timeout",
-          "drain_timeout", "event_loops");
+          "listen",
+          "upstream",
+          "timeout",
+          "critical",
+          "background",
+          "exempt",
+          "long_poll",
+          "coalesce",
+          "mode",
+          "metrics",
+          "tls_certificate",
+          "tls_key",
+          "upstream_protocol",
+          "upstream_ca",
+          "upstream_insecure",
+          "rewrite_host",
+          "trust_forwarded",
+          "idle_timeout",
+          "drain_timeout",
+          "event_loops");
 
   private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(25);
   private static final int MAX_UPSTREAM_COUNT = 100;
@@ -50,7 +66,8 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
    * @throws ScenarioException if a key or a value is invalid
    */
   public static ProxyConfiguration read(@Nullable Path file, Map<String, List<String>> options) {
-    Value.Mapping values = file == null ? Value.Mapping.fromTexts("proxy", Map.of()) : readFile(file);
+    Value.Mapping values =
+        file == null ? Value.Mapping.fromTexts("proxy", Map.of()) : readFile(file);
     Path fileDirectory = file == null ? Path.of("") : file.resolveSibling("");
     for (Map.Entry<String, List<String>> option : options.entrySet()) {
       String name = option.getKey();
@@ -64,7 +81,9 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
     Field root = new Field("", values);
     root.rejectUnknownKeys(KEYS);
     Function<Field, Path> pathReader =
-        field -> readPath(field, options.containsKey(field.value().origin()) ? Path.of("") : fileDirectory);
+        field ->
+            readPath(
+                field, options.containsKey(field.value().origin()) ? Path.of("") : fileDirectory);
     return new ProxyConfiguration(
         readSettings(root, pathReader),
         readDuration(root.get("drain_timeout"), Duration.ZERO, DEFAULT_DRAIN_TIMEOUT));
@@ -114,7 +133,8 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
             readRoutes(root.get("long_poll")),
             readRoutes(root.get("coalesce"))),
         readDuration(root.get("timeout"), Duration.ofMillis(1), ProxySettings.NO_TIMEOUT),
-        readDuration(root.get("idle_timeout"), Duration.ofSeconds(1), ProxySettings.DEFAULT_IDLE_TIMEOUT),
+        readDuration(
+            root.get("idle_timeout"), Duration.ofSeconds(1), ProxySettings.DEFAULT_IDLE_TIMEOUT),
         readMode(root.get("mode")),
         readFlag(root.get("trust_forwarded")),
         metrics.isAbsent() ? null : readSocketAddress(metrics),
@@ -126,14 +146,16 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
   private static ProxySettings.Upstreams readUpstreams(
       Field root, Function<Field, Path> pathReader) {
     Field upstream = root.get("upstream");
-    List<UpstreamAddress> addresses = readList(upstream, MAX_UPSTREAM_COUNT, UpstreamAddress::parse);
+    List<UpstreamAddress> addresses =
+        readList(upstream, MAX_UPSTREAM_COUNT, UpstreamAddress::parse);
     if (addresses.isEmpty() || Set.copyOf(addresses).size() < addresses.size()) {
       throw upstream.createError("must list one or more distinct servers, such as 127.0.0.1:3000");
     }
     Field protocol = root.get("upstream_protocol");
     Field caFile = root.get("upstream_ca");
     boolean isInsecure = readFlag(root.get("upstream_insecure"));
-    if (!caFile.isAbsent() && (isInsecure || addresses.stream().noneMatch(UpstreamAddress::usesTls))) {
+    if (!caFile.isAbsent()
+        && (isInsecure || addresses.stream().noneMatch(UpstreamAddress::usesTls))) {
       throw caFile.createError("needs an https upstream, and excludes upstream_insecure");
     }
     return new ProxySettings.Upstreams(
@@ -150,7 +172,8 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
 
   /** Reads a list, or a single value as a list of one. */
   private static <T> List<T> readList(Field field, int maxCount, Function<String, T> parser) {
-    List<Field> elements = field.value() instanceof Value.Scalar ? List.of(field) : field.readList();
+    List<Field> elements =
+        field.value() instanceof Value.Scalar ? List.of(field) : field.readList();
     if (elements.size() > maxCount) {
       throw field.createError("must have at most " + maxCount + " entries");
     }

@@ -73,7 +73,8 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
     String prefix = getPathPrefix(service);
     long hostCount =
         service.requests().stream()
-            .filter(request -> request.headers().keySet().stream().anyMatch("host"::equalsIgnoreCase))
+            .filter(
+                request -> request.headers().keySet().stream().anyMatch("host"::equalsIgnoreCase))
             .count();
     if (hostCount > 0 && hostCount < service.requests().size()) {
       throw new ScenarioException(
@@ -117,7 +118,10 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
 
   private static String getPathPrefix(ServiceSpec service) {
     List<String> prefixes =
-        service.urls().stream().map(url -> url.getRawPath().replaceFirst("/$", "")).distinct().toList();
+        service.urls().stream()
+            .map(url -> url.getRawPath().replaceFirst("/$", ""))
+            .distinct()
+            .toList();
     if (prefixes.size() > 1) {
       throw new ScenarioException(
           "with controls on, every service.url must have the same path, got " + prefixes);

@@ -40,7 +40,8 @@ class ServiceReaderTest {
 
     assertThat(scenario.rider().protocol()).isEqualTo(Scenario.Rider.Protocol.HTTP1);
     assertThat(scenario.workload().bookingShare()).isEqualTo(0.25);
-    assertThat(Expectation.findExpectation(scenario.expectations(), ServiceSpec.CONTROLS).verdict()).isEqualTo(Verdict.COLLAPSED);
+    assertThat(Expectation.findExpectation(scenario.expectations(), ServiceSpec.CONTROLS).verdict())
+        .isEqualTo(Verdict.COLLAPSED);
     assertThat(ScenarioDocument.parse(scenario.yaml(), "copy").resolve()).isEqualTo(scenario);
   }
 
