@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 
 /** The last handler of a pipeline, which closes the channel after any failure that reaches it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class ClosingHandler extends ChannelInboundHandlerAdapter {
   /** Adds {@code handlers} to a pipeline that ends with a {@code ClosingHandler}. */
   static void addHandlers(ChannelPipeline pipeline, ChannelHandler... handlers) {

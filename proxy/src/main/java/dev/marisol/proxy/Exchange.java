@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * deadline guides admission and retries, but does not end the request: the client knows best how
  * long it waits, and may be polling.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Exchange extends LoopMember implements RequestHandler {
   /** The upstream keeps working for a client that has left, so its permit is kept for this long. */
   private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
@@ -134,9 +135,8 @@ final class Exchange extends LoopMember implements RequestHandler {
   /** Reads the request's body as fast as the upstream takes it. */
   void updateClientReading() {
     if (client != null && body != null) {
-      client.setReading(
-          body.isComplete()
-              || (call != null && call.hasStream() ? call.isWritable() : !body.isFull()));
+      boolean hasRoom = (call != null && call.hasStream()) ? call.isWritable() : !body.isFull();
+      client.setReading(body.isComplete() || hasRoom);
     }
   }
 

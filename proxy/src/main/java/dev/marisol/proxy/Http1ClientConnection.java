@@ -27,6 +27,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.x connection from a client. Pipelined requests are answered one at a time. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http1ClientConnection extends ChannelInboundHandlerAdapter implements ClientStream {
   /** Closing with unread input resets the connection, which can destroy the response. */
   private static final long LINGER_NANOS = SECONDS.toNanos(5);

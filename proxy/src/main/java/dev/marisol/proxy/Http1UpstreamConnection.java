@@ -24,6 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection to an upstream, which carries one request at a time. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     implements MessageStream<HttpRequest> {
   private final Channel channel;

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import java.util.Objects;
 
 /** An HTTP/2 connection from a client. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http2ClientConnection extends Http2Endpoint {
   /** Bounds the request bodies that one connection can make the proxy hold. */
   private static final int CONNECTION_WINDOW_BYTES = 16 * Limits.STREAM_WINDOW_BYTES;

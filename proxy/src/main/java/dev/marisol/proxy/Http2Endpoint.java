@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Netty's connection handler directly, since a child channel for each stream costs more than the
  * rest of a request.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 abstract class Http2Endpoint extends Http2EventAdapter {
   /**
    * Netty's default of 200 resets in 30 s would disconnect a busy client whose requests time out.

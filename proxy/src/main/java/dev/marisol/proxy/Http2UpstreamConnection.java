@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/2 connection to an upstream, which the requests of many clients share. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http2UpstreamConnection extends Http2Endpoint {
   private static final int MAX_STREAM_COUNT = 1000;
 

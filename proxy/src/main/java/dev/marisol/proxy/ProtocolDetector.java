@@ -12,6 +12,7 @@ import java.util.List;
  * Installs HTTP/2 on a client connection that begins with its preface, and otherwise HTTP/1.1. A
  * client that negotiates HTTP/2 over TLS sends that preface too.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class ProtocolDetector extends ByteToMessageDecoder {
   private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 

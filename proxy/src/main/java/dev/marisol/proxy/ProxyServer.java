@@ -16,9 +16,8 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A running proxy. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 public final class ProxyServer implements AutoCloseable {
   /** The JVM caches each answer too, by default for 30 s. */
   private static final long RESOLVE_PERIOD_SECONDS = 5;
@@ -198,9 +198,8 @@ public final class ProxyServer implements AutoCloseable {
     controls.gate.setMode(mode);
   }
 
-  /** Writes the metrics in the Prometheus text format. */
-  public void writeMetrics(OutputStream output) throws IOException {
-    PrometheusTextFormatWriter.create().write(output, controls.metrics.registry.scrape());
+  PrometheusRegistry getRegistry() {
+    return controls.metrics.registry;
   }
 
   /**

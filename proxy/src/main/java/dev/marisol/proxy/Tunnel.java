@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpObjectEncoder;
 import java.util.List;
 
 /** Relays the bytes of an upgraded connection to its peer, with backpressure. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Tunnel extends ChannelInboundHandlerAdapter {
   private final Channel peer;
 

@@ -32,6 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One upstream server: its addresses, its health and its load. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Upstream implements EndpointSelector.Candidate, FailureDetector.Target {
   private static final Logger LOGGER = LoggerFactory.getLogger(Upstream.class);
 

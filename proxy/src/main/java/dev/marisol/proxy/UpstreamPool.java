@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one event loop to one upstream. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class UpstreamPool {
   /** No common server closes a connection that has been idle for less. */
   private static final long MIN_STALE_NANOS = MILLISECONDS.toNanos(750);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Mode;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -163,7 +164,7 @@ final class ProxyFixture implements AfterEachCallback {
   /** Returns the sum of the series whose name and labels begin with {@code prefix}. */
   static double readMetric(ProxyServer proxy, String prefix) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    proxy.writeMetrics(text);
+    PrometheusTextFormatWriter.create().write(text, proxy.getRegistry().scrape());
     return text.toString(ISO_8859_1)
         .lines()
         .filter(line -> line.startsWith("marisol_proxy_" + prefix))

@@ -38,6 +38,7 @@ class ArchitectureTest {
     "services, controls runtime services",
     "peers, controls runtime services peers",
     "node, controls runtime services peers node",
+    "proxy, controls proxy",
     "checker, checker"
   })
   void moduleDependsOnlyOnEarlierModules(String module, String allowedModules) {

@@ -16,10 +16,8 @@ import dev.marisol.testbed.scenario.ServiceSpec;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -30,8 +28,6 @@ import org.apache.commons.lang3.StringUtils;
  * The proxy has its defaults, the riders' timeout and the critical routes. Other runs pass through.
  */
 public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
-  /** The proxy's metrics at the end of the run, in the run's directory. */
-  static final String METRICS_FILE = "proxy-metrics.txt";
 
   /** Refuses a run whose service one proxy cannot serve. */
   public static void checkRun(Scenario scenario, ControlSet controls) {
@@ -62,9 +58,6 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
           controls,
           runDirectory,
           listener);
-      try (OutputStream output = Files.newOutputStream(runDirectory.resolve(METRICS_FILE))) {
-        proxy.writeMetrics(output);
-      }
     }
   }
 

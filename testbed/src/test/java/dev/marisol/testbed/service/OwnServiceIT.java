@@ -39,6 +39,7 @@ class OwnServiceIT {
   private final Set<String> orderPaths = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Set<String> answeredOrderIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> forwardedPriorities = ConcurrentHashMap.newKeySet();
   private volatile int failureStatus = 500;
   private volatile int failureInterval = Integer.MAX_VALUE;
 
@@ -60,6 +61,12 @@ class OwnServiceIT {
       boolean fails =
           requestCount.incrementAndGet() % failureInterval == 0
               || Files.exists(directory.resolve("broken"));
+      if (exchange.getRequestHeaders().containsKey("X-Forwarded-For")) {
+        forwardedPriorities.add(
+            exchange.getRequestMethod()
+                + " "
+                + exchange.getRequestHeaders().getFirst("Request-Priority"));
+      }
       boolean isOrder = exchange.getRequestMethod().equals("PUT");
       if (isOrder) {
         fails |= Files.exists(directory.resolve("orders-broken"));
@@ -153,6 +160,21 @@ class OwnServiceIT {
     String output = waitForOutput();
     assertThat(output).contains(expectedOutput).doesNotContain("Exception");
     assertThat(process.exitValue()).as(output).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void comparesTheSameLoadWithoutAndWithTheProxy() throws Exception {
+    startRun("--allow-commands", "--controls=off,on", "--set=expect=recovered");
+
+    assertThat(waitForOutput())
+        .contains("Controls off", "--critical 'PUT /api/orders/*'", "Report: ")
+        .doesNotContain("Warning: expect");
+    JsonNode runs = readResult().get("runs");
+    assertThat(runs).map(run -> run.get("controls").asText()).containsExactly("off", "on");
+    assertThat(runs.at("/1/loss/booking_count").asLong())
+        .isPositive()
+        .isEqualTo(runs.at("/0/loss/booking_count").asLong());
+    assertThat(forwardedPriorities).containsExactlyInAnyOrder("GET 127", "PUT 254");
   }
 
   @Test
