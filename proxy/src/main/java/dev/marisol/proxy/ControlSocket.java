@@ -3,6 +3,8 @@ package dev.marisol.proxy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Mode;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
  */
 public final class ControlSocket implements AutoCloseable {
   private static final String SOCKET_NAME = "control";
+  private static final int CONFIRMATION = 1;
 
   private final Path file;
   private final ServerSocketChannel channel;
@@ -62,8 +65,8 @@ public final class ControlSocket implements AutoCloseable {
   /** Returns false for the socket of another user, or of a proxy that was killed. */
   private static boolean trySendMode(Path socketFile, Mode mode) {
     try (SocketChannel connection = SocketChannel.open(UnixDomainSocketAddress.of(socketFile))) {
-      Channels.newOutputStream(connection).write(mode.ordinal());
-      return Channels.newInputStream(connection).read() == mode.ordinal();
+      new DataOutputStream(Channels.newOutputStream(connection)).writeUTF(mode.name());
+      return Channels.newInputStream(connection).read() == CONFIRMATION;
     } catch (IOException unreachable) {
       return false;
     }
@@ -73,16 +76,13 @@ public final class ControlSocket implements AutoCloseable {
     return "marisol-proxy-" + port + "-";
   }
 
-  /** A request is one byte, the mode's ordinal, which is sent back once it is in effect. */
+  /** A request is the name of a mode, and is confirmed once that is in effect. */
   private void serveRequests(Consumer<Mode> target) {
     while (channel.isOpen()) {
       try (SocketChannel connection = channel.accept()) {
-        int ordinal = Channels.newInputStream(connection).read();
-        if (ordinal >= 0 && ordinal < Mode.values().length) {
-          target.accept(Mode.values()[ordinal]);
-          Channels.newOutputStream(connection).write(ordinal);
-        }
-      } catch (IOException failure) {
+        target.accept(Mode.valueOf(new DataInputStream(Channels.newInputStream(connection)).readUTF()));
+        Channels.newOutputStream(connection).write(CONFIRMATION);
+      } catch (IOException | IllegalArgumentException failure) {
         // The requester gets no confirmation and reports that. The pause bounds a repeating
         // failure.
         LockSupport.parkNanos(MILLISECONDS.toNanos(100));

@@ -139,6 +139,12 @@ class OwnServiceIT {
     return new ObjectMapper().readTree(directory.resolve("out/result.json").toFile());
   }
 
+  private List<String> readFirstRequestRates(String runName) throws IOException {
+    return Files.readAllLines(directory.resolve("out/" + runName + "/timeline.csv")).subList(1, 6).stream()
+        .map(row -> row.split(",", -1)[1])
+        .toList();
+  }
+
   private JsonNode readRun() throws IOException {
     return readResult().at("/runs/0");
   }
@@ -171,9 +177,8 @@ class OwnServiceIT {
         .doesNotContain("Warning: expect");
     JsonNode runs = readResult().get("runs");
     assertThat(runs).map(run -> run.get("controls").asText()).containsExactly("off", "on");
-    assertThat(runs.at("/1/loss/booking_count").asLong())
-        .isPositive()
-        .isEqualTo(runs.at("/0/loss/booking_count").asLong());
+    // The end of a run depends on how long its commands took, but its arrivals do not.
+    assertThat(readFirstRequestRates("on")).isEqualTo(readFirstRequestRates("off"));
     assertThat(forwardedPriorities).containsExactlyInAnyOrder("GET 127", "PUT 254");
   }
 
