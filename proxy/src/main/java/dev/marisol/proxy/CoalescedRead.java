@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,14 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   /** A response whose body takes longer may be an endless stream. */
   private static final long MAX_BODY_NANOS = SECONDS.toNanos(1);
+
+  /** A leader that hangs must not attract followers for longer than this, or than the timeout. */
+  private static final long MAX_LEAD_NANOS = SECONDS.toNanos(5);
+
+  /** A follower whose leader was shed or hung joins another, so that no stampede follows. */
+  private static final int MAX_JOIN_COUNT = 3;
+
+  private static final Exception LEADER_LOST = new IOException("the leader got no response");
 
   private static final Set<String> PER_REQUEST_HEADERS =
       Stream.of(
@@ -79,7 +88,8 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
   private @Nullable CompletableFuture<Optional<SharedResponse>> result;
 
   private @Nullable SharedResponse copy;
-  private long headNanos;
+  private long sharingEndNanos;
+  private int joinCount;
 
   CoalescedRead(
       ProxyLoop loop, ClientStream client, ClientRequest request, RouteTable.Match match) {
@@ -98,14 +108,25 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
               result = new CompletableFuture<>();
               return result;
             });
+    joinCount++;
     if (result != null) {
+      sharingEndNanos = loop.getCoarseNanos() + ProxyLoop.SWEEP_PERIOD_NANOS + Math.min(MAX_LEAD_NANOS, loop.controls.settings.timeout().toNanos());
+      loop.addMember(this);
       startExchange(this);
     } else {
       loop.controls.metrics.followers.inc();
       var unused =
-          shared
-              .exceptionally(tooManyFollowers -> Optional.empty())
-              .thenAcceptAsync(this::answerFollower, loop.eventLoop);
+          shared.whenCompleteAsync(
+              (response, failure) -> {
+                if (failure == null) {
+                  answerFollower(response);
+                } else if (joinCount < MAX_JOIN_COUNT && client != null) {
+                  start();
+                } else {
+                  answerFollower(Optional.empty());
+                }
+              },
+              loop.eventLoop);
     }
   }
 
@@ -149,7 +170,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     }
   }
 
-  /** A client error may be the leader's own, such as a malformed deadline or a rate limit. */
+  /** A client error may be the leader's own, such as a malformed deadline. */
   private static boolean isShareable(HttpResponse head) {
     HttpHeaders headers = head.headers();
     return head.status().codeClass() != HttpStatusClass.CLIENT_ERROR
@@ -164,14 +185,15 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   @Override
   public void writeHead(HttpResponse head, boolean isLast) {
-    if (result != null && !Responses.isInformational(head)) {
+    if (result != null && head.status().code() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      resignAsLeader();
+    } else if (result != null && !Responses.isInformational(head)) {
       if (isShareable(head)) {
         // The garbage collector frees a buffer that wraps an array.
         ByteBuf body =
             new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, MAX_SHARED_BYTES);
         copy = new SharedResponse(head.status(), head.headers().copy(), body);
-        headNanos = loop.getCoarseNanos();
-        loop.addMember(this);
+        sharingEndNanos = loop.getCoarseNanos() + MAX_BODY_NANOS;
       }
       if (isLast || copy == null) {
         endSharing(copy);
@@ -217,9 +239,19 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   @Override
   void checkTimeouts(long nowNanos) {
-    if (nowNanos - headNanos >= MAX_BODY_NANOS) {
-      endSharing(null);
+    if (nowNanos - sharingEndNanos < 0) {
+      return;
     }
+    if (copy != null) {
+      endSharing(null);
+    } else if (!match.isLongPoll()) {
+      resignAsLeader();
+    }
+  }
+
+  private void resignAsLeader() {
+    Objects.requireNonNull(result).completeExceptionally(LEADER_LOST);
+    endSharing(null);
   }
 
   /** A slow leader must not delay its followers, so it buffers what may be shared. */

@@ -77,10 +77,8 @@ final class Http2UpstreamConnection extends Http2Endpoint {
         failStream(current);
         return;
       }
-      if (isLast) {
+      if (isLast || isBodiless) {
         endResponse();
-      } else if (isBodiless) {
-        detachListener();
       }
       current.onHead(head, isLast || isBodiless);
     }

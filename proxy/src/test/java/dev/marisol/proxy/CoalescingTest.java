@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,30 @@ class CoalescingTest {
   void sharesNoResponseThatIsPrivateOrEndless(String response) throws Exception {
     RawConnection follower = addFollower();
     server.writeLines("HTTP/1.1 " + response + "\nConnection: close\n\n");
+    upstream.serve((head, second) -> second.writeOk("own"));
+
+    assertThat(follower.readMessageBody()).isEqualTo("own");
+  }
+
+  @Test
+  void followersOfALeaderThatIsShedShareTheNextResponse() throws Exception {
+    List<RawConnection> followers = List.of(addFollower(), addFollower());
+    server.writeLines("HTTP/1.1 429 Busy\nConnection: close\nContent-Length: 0\n\n");
+    RawConnection second = upstream.accept();
+    second.readHead();
+    waitUntil(() -> readMetric(proxy, "followers_total") == 3);
+    second.writeOk("shared");
+
+    assertThat(leader.readStatus()).isEqualTo(429);
+    for (RawConnection follower : followers) {
+      assertThat(follower.readMessageBody()).isEqualTo("shared");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void followerLeavesALeaderThatHangs() throws Exception {
+    RawConnection follower = addFollower();
     upstream.serve((head, second) -> second.writeOk("own"));
 
     assertThat(follower.readMessageBody()).isEqualTo("own");
