@@ -55,8 +55,6 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
   /** A follower whose leader was shed or hung joins another, so that no stampede follows. */
   private static final int MAX_JOIN_COUNT = 3;
 
-  private static final Exception LEADER_LOST = new IOException("the leader got no response");
-
   private static final Set<String> PER_REQUEST_HEADERS =
       Stream.of(
               RequestRewriter.FORWARDED_FOR.toString(),
@@ -110,7 +108,10 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
             });
     joinCount++;
     if (result != null) {
-      sharingEndNanos = loop.getCoarseNanos() + ProxyLoop.SWEEP_PERIOD_NANOS + Math.min(MAX_LEAD_NANOS, loop.controls.settings.timeout().toNanos());
+      sharingEndNanos =
+          loop.getCoarseNanos()
+              + ProxyLoop.SWEEP_PERIOD_NANOS
+              + Math.min(MAX_LEAD_NANOS, loop.controls.settings.timeout().toNanos());
       loop.addMember(this);
       startExchange(this);
     } else {
@@ -250,7 +251,8 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
   }
 
   private void resignAsLeader() {
-    Objects.requireNonNull(result).completeExceptionally(LEADER_LOST);
+    Objects.requireNonNull(result)
+        .completeExceptionally(new IOException("the leader was shed or hung"));
     endSharing(null);
   }
 

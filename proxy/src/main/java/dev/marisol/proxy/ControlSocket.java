@@ -80,7 +80,8 @@ public final class ControlSocket implements AutoCloseable {
   private void serveRequests(Consumer<Mode> target) {
     while (channel.isOpen()) {
       try (SocketChannel connection = channel.accept()) {
-        target.accept(Mode.valueOf(new DataInputStream(Channels.newInputStream(connection)).readUTF()));
+        target.accept(
+            Mode.valueOf(new DataInputStream(Channels.newInputStream(connection)).readUTF()));
         Channels.newOutputStream(connection).write(CONFIRMATION);
       } catch (IOException | IllegalArgumentException failure) {
         // The requester gets no confirmation and reports that. The pause bounds a repeating

@@ -29,7 +29,6 @@ final class ProxyLoop {
 
   final EventLoop eventLoop;
   final ProxyControls controls;
-  final LagCompensator lagCompensator;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
   private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
@@ -65,12 +64,6 @@ final class ProxyLoop {
   ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
     this.eventLoop = eventLoop;
     this.controls = controls;
-    lagCompensator =
-        new LagCompensator(
-            System::nanoTime,
-            task -> {
-              var unused = eventLoop.schedule(task, 1, MILLISECONDS);
-            });
     pools = controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
         eventLoop.scheduleWithFixedDelay(
@@ -161,7 +154,6 @@ final class ProxyLoop {
     } finally {
       isFlushScheduled = false;
     }
-    lagCompensator.endIteration();
   }
 
   /** Logs {@code cause} unless a peer or the network can cause it. */

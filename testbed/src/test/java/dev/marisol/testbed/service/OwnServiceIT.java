@@ -140,7 +140,9 @@ class OwnServiceIT {
   }
 
   private List<String> readFirstRequestRates(String runName) throws IOException {
-    return Files.readAllLines(directory.resolve("out/" + runName + "/timeline.csv")).subList(1, 6).stream()
+    return Files.readAllLines(directory.resolve("out/" + runName + "/timeline.csv"))
+        .subList(1, 6)
+        .stream()
         .map(row -> row.split(",", -1)[1])
         .toList();
   }
