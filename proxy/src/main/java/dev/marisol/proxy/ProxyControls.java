@@ -15,11 +15,18 @@ final class ProxyControls {
   /** A waiting request holds no thread here, so only its deadline should bound the queue. */
   private static final int MAX_WAITING_COUNT = 10_000;
 
+  /** A lower share than the default bounds the requests that enter a locked table. */
+  private static final double HEALTHY_TIMEOUT_SHARE = 0.65;
+
   private static final int MAX_COALESCED_COUNT = 100_000;
 
   final ProxySettings settings;
   final ProxyMetrics metrics = new ProxyMetrics();
-  final WorkerGate gate = WorkerGate.builder().maxWaitingCount(MAX_WAITING_COUNT).build();
+  final WorkerGate gate =
+      WorkerGate.builder()
+          .maxWaitingCount(MAX_WAITING_COUNT)
+          .healthyTimeoutShare(HEALTHY_TIMEOUT_SHARE)
+          .build();
   final RetryBudget retryBudget = new RetryBudget(RETRY_RATIO);
   final RequestCoalescer<CoalescedRead.Key, Optional<CoalescedRead.SharedResponse>> coalescer =
       new RequestCoalescer<>(MAX_COALESCED_COUNT);

@@ -63,6 +63,8 @@ final class ProxyFixture implements AfterEachCallback {
   }
 
   /** A listening socket that a test accepts from, or that serves on threads of its own. */
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // Its threads end with an exception when their sockets close.
   final class TestUpstream {
     final ServerSocket socket;
     final AtomicInteger requestCount = new AtomicInteger();

@@ -50,7 +50,9 @@ final class ProxyCommand implements Callable<Integer> {
       description = "A YAML file whose keys are these options, with _ for -. Options override it.")
   private @Nullable Path file;
 
-  @Mixin private Options options = new Options();
+  @SuppressWarnings("UnusedVariable") // Its values are read from the parse result.
+  @Mixin
+  private Options options = new Options();
 
   /** {@link ProxyConfiguration} reads the values as text, so that the file has the same checks. */
   @SuppressWarnings({"UnusedVariable", "NullAway.Init"})

@@ -101,7 +101,9 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
 
   private static Mode readMode(Field field) {
     List<String> names = Arrays.stream(Mode.values()).map(ProxyConfiguration::formatMode).toList();
-    return field.isAbsent() ? Mode.ENFORCE : Mode.values()[names.indexOf(field.readChoice(names))];
+    return field.isAbsent()
+        ? Mode.ENFORCE
+        : Mode.valueOf(field.readChoice(names).toUpperCase(Locale.ROOT).replace('-', '_'));
   }
 
   private static Value.Mapping readFile(Path file) {
