@@ -54,7 +54,10 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final ClusterLayout layout;
   private final Path directory;
   private final NodeDisks disks;
-  private final CachePreload preload;
+
+  /** Takes seconds for millions of keys, so it is sampled while the processes start. */
+  private final CompletableFuture<CachePreload> preload;
+
   private final int localNodeCount;
   private final double requestRate;
   private final boolean isRescued;
@@ -86,7 +89,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     topology = scenario.topology();
     disks = new NodeDisks(directory);
     router = KeyRouter.createInitial(topology);
-    preload = new CachePreload(scenario, controls);
+    preload = CompletableFuture.supplyAsync(() -> new CachePreload(scenario, controls));
     requestRate = scenario.workload().rateProfile().getMaxRate();
     localNodeCount = listLocalNodes().size();
     isRescued = scenario.switchesControls(controls);
@@ -314,7 +317,12 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   @Override
   public void preloadCache(int node, Runnable onLoaded) {
-    sendCommand(node, new NodeCommand.PreloadCache(preload.getState(node)), onLoaded);
+    sendCommand(node, new NodeCommand.PreloadCache(awaitPreload().getState(node)), onLoaded);
+  }
+
+  /** Blocks until the steady state of the caches has been sampled. Thread-safe. */
+  CachePreload awaitPreload() {
+    return preload.join();
   }
 
   @Override

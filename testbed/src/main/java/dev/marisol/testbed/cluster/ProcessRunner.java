@@ -176,7 +176,7 @@ public final class ProcessRunner implements ChainRunner {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
-      ChainModel model = ChainModels.describeProcesses(scenario, controls);
+      ChainModel model = ChainModels.describeProcesses(scenario, controls, cluster.awaitPreload());
       context
           .recorder()
           .runAtStart(

@@ -3,8 +3,8 @@ package dev.marisol.testbed.load;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -25,8 +25,7 @@ record CacheNodeSampler(
   WarmState sampleMostRecent(IntList ownKeys) {
     double[] idleSeconds = ownKeys.intStream().mapToDouble(this::sampleIdleSeconds).toArray();
     int[] order = IntStream.range(0, idleSeconds.length).toArray();
-    IntArrays.quickSort(
-        order, (left, right) -> Double.compare(idleSeconds[left], idleSeconds[right]));
+    DoubleArrays.radixSortIndirect(order, idleSeconds, /* stable= */ false);
     int entryCount = Math.min(order.length, cache.maxEntries());
     double evictionSeconds =
         entryCount < order.length ? idleSeconds[order[entryCount]] : Double.POSITIVE_INFINITY;

@@ -12,16 +12,13 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
@@ -39,7 +36,8 @@ public final class CachePreload {
   private final double readRate;
   private final SplittableRandom random;
   private final Map<Integer, WarmState> statesByNode = new HashMap<>();
-  private final Int2LongMap ttlNanosByKey = new Int2LongOpenHashMap();
+  private final BitSet cachedKeys = new BitSet();
+  private final long[] ttlNanosByKey;
 
   public CachePreload(Scenario scenario, ControlSet controls) {
     settings = scenario.toChainSettings(controls);
@@ -50,7 +48,9 @@ public final class CachePreload {
         scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
     random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
     sampleCacheTier(scenario.cache());
-    if (layout.controls().hasNearCache() || layout.countEdgeEntries() > 0) {
+    boolean hasCopies = layout.controls().hasNearCache() || layout.countEdgeEntries() > 0;
+    ttlNanosByKey = new long[hasCopies ? settings.inventory().countKeys() : 0];
+    if (hasCopies) {
       statesByNode.values().forEach(this::indexEntries);
     }
     if (layout.countEdgeEntries() > 0) {
@@ -94,12 +94,12 @@ public final class CachePreload {
 
   private void sampleBookingTier(Scenario.Cache cache) {
     // A key that the gateways hold arrives once per gateway and lifetime.
-    Set<Integer> gatewayKeys = new HashSet<>(getState(0).keys());
+    BitSet gatewayKeys = new BitSet();
+    getState(0).keys().forEach(gatewayKeys::set);
     double refillShare =
         topology.gateways() / (readRate * cache.getEntryLifetime().toNanos() / 1e9);
     IntToDoubleFunction weight =
-        key ->
-            Math.min(distribution.getProbability(key), gatewayKeys.contains(key) ? refillShare : 1);
+        key -> Math.min(distribution.getProbability(key), gatewayKeys.get(key) ? refillShare : 1);
     IntUnaryOperator getGroup =
         layout.controls().hasKeyAffinity()
             ? IntUnaryOperator.identity()
@@ -126,17 +126,18 @@ public final class CachePreload {
 
   private void indexEntries(WarmState state) {
     for (int index = 0; index < state.keys().size(); index++) {
-      ttlNanosByKey.put((int) state.keys().get(index), (long) state.remainingTtlNanos().get(index));
+      int key = state.keys().get(index);
+      cachedKeys.set(key);
+      ttlNanosByKey[key] = state.remainingTtlNanos().get(index);
     }
   }
 
   /** Returns a near or edge cache of the most read of the indexed entries. */
   private WarmState copyMostRead(ReadCountSample counts, int maxEntries) {
     IntList keys =
-        IntArrayList.toList(
-            counts.keys().intStream().filter(ttlNanosByKey::containsKey).limit(maxEntries));
+        IntArrayList.toList(counts.keys().intStream().filter(cachedKeys::get).limit(maxEntries));
     return counts.toState(
-        keys, LongArrayList.toList(keys.intStream().mapToLong(ttlNanosByKey::get)));
+        keys, LongArrayList.toList(keys.intStream().mapToLong(key -> ttlNanosByKey[key])));
   }
 
   private ReadCountSample sampleCounts(Tier tier, IntList keys, IntToDoubleFunction weight) {

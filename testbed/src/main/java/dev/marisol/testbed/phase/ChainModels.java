@@ -42,8 +42,8 @@ public final class ChainModels {
   }
 
   /** What a request costs a real CPU depends on the machine, so CPU limits bound nothing. */
-  public static ChainModel describeProcesses(Scenario scenario, ControlSet controls) {
-    CachePreload preload = new CachePreload(scenario, ControlSet.OFF);
+  public static ChainModel describeProcesses(
+      Scenario scenario, ControlSet controls, CachePreload preload) {
     return describeChain(
         scenario,
         controls,

@@ -10,6 +10,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.HostNoise;
+import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
@@ -268,7 +269,9 @@ class LeastLossTest {
         event ->
             event instanceof Event.ChainDescribed
                 ? new Event.ChainDescribed(
-                    event.timeNanos(), ChainModels.describeProcesses(scenario, ControlSet.ON))
+                    event.timeNanos(),
+                    ChainModels.describeProcesses(
+                        scenario, ControlSet.ON, new CachePreload(scenario, ControlSet.ON)))
                 : event);
     HostNoise.replaceEvents(directory, log, events);
 
