@@ -83,3 +83,42 @@ with controls on, 40 s at full scale, was run side by side on a busy host, once 
 
 With controls off at scale 0.2, less inlining alone took 41.2 s of CPU against 49.3, so the launcher now uses it; the earlier slowdown
 came with other options. Huge pages, a smaller young generation and compact headers gained 5% or less. That is 0.70 of the CPU, and the target was 0.5.
+
+## With CPU charged
+
+The aim was a third of the CPU of 0.4.0, which charged none, and a collapse at 45,000 requests/s in 2 GiB of heap. The host was busy throughout, and the same run varied by 40% between minutes.
+So variants ran side by side, and gains under 5% are unproven.
+
+### Roofline
+
+`cache-restart` with controls on has 4.3 million requests and 19 million events. A bare timing wheel runs 15 million a second, which is 1.3 s of the 60 that the command took.
+The scheduler is therefore not the bound. A request allocates 2.4 KB, and visits the riders and up to four of 43 nodes, whose state is far larger than a core's 1 MiB of cache.
+The profile's leading lines are all first reads of an object: a cache row, a popularity counter, a frame. At 100 ns each, the 8 to 11 µs of a request are the time of about 100 cache misses.
+
+| share of the process | controls on | off, at a fifth of the size |
+|---|--:|--:|
+| Scheduler, network and CPU meter, before the changes below | 16% | 12% |
+| Riders, history, event log and checker | about 14% | about 5% |
+| Service code | about 44% | about 28% |
+| JIT compilers | 22% | 10% |
+| Collector | 4% | 45% |
+
+Even a free simulator would thus save under a third. The first run in a JVM also executes profiling code: one small run took 11.6 s, 6.1 s and then 3.3 to 4.7 s when repeated in one process.
+
+### Changes
+
+| change | alone | kept |
+|---|---|---|
+| One event for the frames of one write, in place of one for each frame and three queues. Distant events in a table in place of a hash map. One object meters a connection | A small collapse: 2.8 million events to 1.5, and 3.6 s to 3.3. Eight other small runs: from 20% faster to 6% slower. All nine records are identical | yes |
+| Huge pages | 82.2 s to 69.5 s | yes, for commands that simulate |
+| A young generation of 256 MiB | 82.2 s to 79.8 s, and 4.2 GiB resident to 0.6. With huge pages, 64.6 s | yes, for `run --simulate` |
+| Both, with controls off at a fifth of the size | 62.1 s to 61.5 s, and 4.3 GiB to 1.5 | |
+| Trap limits of 0; still less inlining; compact headers with 64 MiB; later C2 compilation | Each 3% to 15% slower than those two options alone | no |
+| The repeat of an expected collapse with lower CPU costs ends once a busy store has sustained it for 8 s | 85.0 s to 57.8 s, at a fifth of the size | yes |
+
+Huge pages had gained nothing twice before, and then cost kernel time. They were retried because the profile showed memory latency, which page-table walks in a virtual machine add to.
+
+The repeat stops on an inference, which the first run does not. It needs the store to be half busy in each of those seconds, since a collapse that only the CPU sustains can still end with lower costs.
+
+Two more options were not built. Riders that send in batches, as real generators do, would remove about half of the events, for an estimated 5%, and would change every seeded result.
+A written codec for the event log's samples would save about 9% of a nearly idle run, and would be a second definition of that format.
