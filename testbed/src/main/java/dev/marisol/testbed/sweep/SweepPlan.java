@@ -32,6 +32,7 @@ public record SweepPlan(
   static final String RATE_KEY = "workload.rate";
 
   private static final String CPU_SCALE_KEY = "cpu_scale";
+  private static final String EVENT_LOOPS_KEY = "gateway.event_loops";
   private static final String RATE_FACTOR_KEY = "workload.rate_factor";
 
   /** How long the load stays up after the trigger, before the hidden capacity search lowers it. */
@@ -136,7 +137,13 @@ public record SweepPlan(
   }
 
   ScenarioDocument createPoint(double xValue, double yValue, long seed) {
-    return setValue(setValue(document, x, xValue), y, yValue)
+    // The default count follows the rate, and a map is that of one chain at all of its rates.
+    String loopCount = Integer.toString(document.resolve().gateway().eventLoopCount());
+    ScenarioDocument chain =
+        List.of(x.key(), y.key()).contains(RATE_KEY)
+            ? document.withValue(EVENT_LOOPS_KEY, loopCount, ORIGIN)
+            : document;
+    return setValue(setValue(chain, x, xValue), y, yValue)
         .withValue("seed", Long.toString(seed), ORIGIN);
   }
 

@@ -11,7 +11,9 @@ rider: {retries: 0}
 gateway: {retries: 0}
 booking: {retries: 0, max_concurrency: 8192}
 store: {capacity: 40000, service_time: 2ms}
+# The very busy workloads are far apart, so that they do not run at once and slow each other.
 variants:
+  - {name: very busy reads, controls: "on", set: {workload.rate: 50000}}
   # Rare bookings would prolong these two runs to minutes.
   - {name: idle, controls: "on", set: {workload.rate: 10, workload.booking_share: 0}}
   - {name: throttled, controls: "on", set: {workload.rate: 10, workload.booking_share: 0}}
@@ -24,9 +26,7 @@ variants:
     controls: "off"
     set: {faults: [{at: 1s, type: surge, factor: 10, duration: 14s}]}
   - {name: busy reads, controls: "on", set: {workload.rate: 10000}}
-  - {name: very busy reads, controls: "on", set: {workload.rate: 50000}}
   - {name: very busy forwarded reads, controls: on-without-edge-cache, set: {workload.rate: 50000}}
-  - {name: very busy reads without controls, controls: "off", set: {workload.rate: 50000}}
   - {name: misses, controls: "off", set: {workload.rate: 3500, cache.ttl: 1ms}}
   - name: misses in a surge
     controls: "off"
@@ -116,3 +116,4 @@ variants:
         - {at: 11s, type: pause, target: gateway, duration: 700ms}
         - {at: 12s, type: pause, target: gateway, duration: 700ms}
         - {at: 13s, type: pause, target: gateway, duration: 700ms}
+  - {name: very busy reads without controls, controls: "off", set: {workload.rate: 50000}}

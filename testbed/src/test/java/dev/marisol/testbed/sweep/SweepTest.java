@@ -256,6 +256,24 @@ class SweepTest {
         .containsExactly(100L, 900L, 850L, 400L, 150L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 90_000})
+  void keepsTheEventLoopsOfTheScenarioAtEveryRate(int rate) {
+    ScenarioDocument document =
+        DOCUMENT.withAssignment("rider.protocol=http1").withAssignment("workload.rate=24000");
+    SweepPlan plan =
+        new SweepPlan(
+            document,
+            SweepPlan.createDefaultX(document),
+            SweepPlan.createDefaultY(document),
+            0,
+            List.of(ControlSet.OFF),
+            List.of(1L));
+
+    assertThat(plan.createPoint(rate, 5, 1).resolve().gateway().eventLoopCount())
+        .isEqualTo(document.resolve().gateway().eventLoopCount());
+  }
+
   @Test
   void drawsCloseDotsOnSeparateLines() throws Exception {
     VulnerabilityMap map =
