@@ -100,7 +100,8 @@ public record HostList(
     boolean hasZones = entries.stream().anyMatch(entry -> entry.contains("@"));
     if (hasZones && !entries.stream().allMatch(entry -> entry.matches("[^@]+@[^@\\s]+"))) {
       throw new IllegalArgumentException(
-          "--hosts must have NAME@ZONE for every host or for none, got " + entries);
+          "--hosts and --added-hosts must have NAME@ZONE for every host or for none, got "
+              + entries);
     }
     return new HostList(
         entries.stream().map(entry -> StringUtils.substringBefore(entry, '@')).toList(),

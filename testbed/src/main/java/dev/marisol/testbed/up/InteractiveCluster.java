@@ -192,6 +192,8 @@ public final class InteractiveCluster {
                 "the start-up",
                 startNodes(
                     cluster, injector, conflicts, group.getLoop(), otherHosts::isChainServing)));
+    // The initial nodes may be on a lost host, and the gateways would then never serve.
+    restoreSizes(group, console, List.of(Tier.BOOKING, Tier.CACHE));
     List<String> gateways = layout.listGatewayUrls(KeyRouter.createInitial(topology));
     new GatewayClient(
             layout.listLocalNodes().stream()
@@ -209,12 +211,7 @@ public final class InteractiveCluster {
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
     group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
-    // Other hosts may be waiting for their own nodes, or be down.
-    group.runOnLoop(
-        () -> {
-          CompletableFuture<Void> resized = console.getScaling().startScaling();
-          return hosts == null ? resized : Futures.getCompleted();
-        });
+    restoreSizes(group, console, List.of(Tier.GATEWAY));
     GatewayProbes.startProbes(layout, topology, injector.getScaler(), page);
     ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
     InetSocketAddress address =
@@ -243,7 +240,21 @@ public final class InteractiveCluster {
     out.printf(
         "Serving; addresses are in %s. Ctrl-C stops.%n", path.resolve(ClusterFile.FILE_NAME));
     out.printf("  live page  %s/%n", consoleUrl);
-    out.printf("  try        curl %s/v1/trains/0/days/0/availability%n", gateways.get(0));
+    out.printf(
+        "  try        curl %s/v1/trains/0/days/0/availability%n",
+        layout
+            .listGatewayUrls(new KeyRouter(topology, injector.getScaler().getMembership()))
+            .get(0));
+  }
+
+  /** Only one machine waits for the resizes, since other hosts may still be starting or be down. */
+  private void restoreSizes(ProcessGroup group, ClusterConsole console, List<Tier> tiers)
+      throws IOException, InterruptedException {
+    group.runOnLoop(
+        () -> {
+          CompletableFuture<Void> resized = console.getScaling().startScaling(tiers);
+          return hosts == null ? resized : Futures.getCompleted();
+        });
   }
 
   private CompletableFuture<Void> startNodes(

@@ -14,6 +14,7 @@ import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.TierRanges;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ public final class LiveScaling implements Autoscaler.Resizer {
   private final LiveMembership membership;
   private final OtherHosts otherHosts;
   private final long maxNodeCount = ResourceEstimate.countFittingNodes(Machine.detectLocal());
-  private boolean isStarted;
+  private final Set<Tier> startedTiers = EnumSet.noneOf(Tier.class);
 
   LiveScaling(
       Scenario scenario,
@@ -137,16 +138,21 @@ public final class LiveScaling implements Autoscaler.Resizer {
     return OptionalInt.of(getLatestChange(tier).ranges().listOwners().size());
   }
 
-  /** Applies the resizes that this host has saved, or heard of during its start. */
-  CompletableFuture<Void> startScaling() {
-    isStarted = true;
-    return Futures.runAll(membership.listChanges(), this::applyChange);
+  /**
+   * Applies the resizes of {@code tiers} that this host has saved, or heard of during its start,
+   * and every later one.
+   */
+  CompletableFuture<Void> startScaling(List<Tier> tiers) {
+    startedTiers.addAll(tiers);
+    return Futures.runAll(
+        tiers.stream().flatMap(tier -> membership.findChange(tier).stream()).toList(),
+        this::applyChange);
   }
 
   /** Applies those of {@code changes} that are newer than this host's. */
   void adoptChanges(List<TierRanges> changes) {
     for (TierRanges change : changes) {
-      if (membership.mergeChange(change) && isStarted) {
+      if (membership.mergeChange(change) && startedTiers.contains(change.tier())) {
         var unused = applyChange(change);
       }
     }

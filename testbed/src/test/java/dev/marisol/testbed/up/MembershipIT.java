@@ -49,14 +49,14 @@ class MembershipIT {
     startHosts(List.of(0, 1, 2));
     LiveChain chain = getHost(0);
     new BookingClient(chain.directory()).bookSeats(0, 20);
-    processesByHost.remove(2).close();
-    chain.waitForStatus("store-0-2 cannot be rebuilt: no host has room");
+    processesByHost.remove(1).close();
+    chain.waitForStatus("store-0-1 cannot be rebuilt: no host has room");
 
     startHosts(List.of(3), ADDED_HOST);
-    chain.waitForStatus("host 3 \\(127.0.0.4\\): store-0-2");
+    chain.waitForStatus("host 3 \\(127.0.0.4\\): store-0-1");
     chain.waitUntilHealthy();
-    assertThat(getHost(1).runCommand(0, "scale", "cache", "1")).contains("now has cache-32");
-    getHost(3).waitForStatus("cache-32 +\\d+ +up");
+    assertThat(getHost(2).runCommand(0, "scale", "booking", "1")).contains("now has booking-32");
+    getHost(3).waitForStatus("booking-32 +\\d+ +up");
     new BookingClient(chain.directory()).bookSeats(20, 40);
 
     MarisolProcess refused = startHost("other", 3, "127.0.0.5", "--added-hosts=127.0.0.5");
@@ -68,10 +68,10 @@ class MembershipIT {
       stopProcess(process);
     }
     processesByHost.put(3, startHost("3", 3, "127.0.0.4", ADDED_HOST));
-    startHosts(List.of(0, 1));
-    chain.waitForStatus("^(?!.*cache-0 ).*cache-32 +\\d+ +up");
+    startHosts(List.of(0, 2));
+    chain.waitForStatus("^(?!.*booking-0 ).*booking-32 +\\d+ +up");
     chain.waitUntilHealthy();
-    chain.injectFault(0, "kill store-0-1");
+    chain.injectFault(0, "kill store-0-2");
     BookingClient riders = new BookingClient(chain.directory());
     assertThat(riders.listMissingBookings(40)).isEmpty();
     assertThat(riders.countSoldSeats(39)).isOne();
@@ -93,14 +93,17 @@ class MembershipIT {
   @Test
   void oneMachineKeepsItsResizesUntilTheScenarioChangesTheTier() throws Exception {
     LiveChain chain = new LiveChain(root.resolve("chain"));
-    MarisolProcess up = startUp("chain");
+    String counts =
+        "--set=topology={gateways: 2, booking_nodes: 2, cache_nodes: %d, store_shards: 1}";
+    MarisolProcess up = startUp("chain", counts.formatted(1));
     up.waitForOutput("Serving");
-    chain.runCommand(0, "scale", "booking", "2");
+    chain.runCommand(0, "scale", "gateway", "1");
+    chain.runCommand(0, "scale", "booking", "1");
     chain.runCommand(0, "scale", "cache", "3");
     up.close();
 
-    startUp("chain", "--set=topology.cache_nodes=2").waitForOutput("Serving");
-    chain.waitForStatus("^(?!.*cache-2)(?=.*cache-1 +\\d+ +up).*booking-1 +\\d+ +up");
+    startUp("chain", counts.formatted(2)).waitForOutput("Serving");
+    chain.waitForStatus("^(?!.*(gateway-1|booking-1|cache-2)).*cache-1 +\\d+ +up");
     new BookingClient(chain.directory()).bookSeats(0, 10);
   }
 
