@@ -47,3 +47,9 @@ ranges from 1,650 to 2,500, since it rests on a few hundred queries.
 
 Its goodput swings between 1,500 and 7,000 requests/s with a period of 2 s, as refused riders return together. A test compared five seconds of one seed with the mean capacity, and so measured the
 phase of that wave: the ratio was 0.87 to 1.20 over 20 seeds, with a mean of 1.03. It now compares the mean of its eight seeds.
+
+## An estimate from a nearly idle chain
+
+Under a `cpu` quota, a chain at 5 requests/s advertises about 12, since its polls count as work. That figure then capped the capacity for as long as the chain stayed saturated: it read 16 while 2,400 requests/s
+were answered, and 9 throughout a healthy run at 23,000 whose first survey fell into the start of the warm-up. The cap is now renewed once the answered rate is ten times the capacity of its survey.
+Renewing it at any excess would advertise the surge that deferred expiry can carry, which "Not done" rules out.

@@ -69,7 +69,9 @@ It assumed that a gateway may hold any key, and so gave 16 for a pause of the bo
 cache foresee the arrivals. No control can, so in the mean the best content is the most probable keys, as many as all gateways hold together. Reads of other keys need a booking node, unless they can share the call of a read
 within the last timeout. Four standard deviations are subtracted for a luckier choice of keys.
 
-It stays loose in two ways. The gateways could hold different keys, while ours hold the same; with ten gateways it is therefore zero. And every key of a hot train counts as held.
+Counting the entries of all gateways made it zero from ten gateways on. Riders choose gateways without regard to the key, so only as many count as a request has attempts.
+
+It stays loose in two ways. Those gateways could hold different keys, while ours hold the same. And every key of a hot train counts as held. Over 150 incidents its mean is 4,229, against 4,472 without the control.
 
 ### Retry credit
 

@@ -10,9 +10,10 @@ import java.util.function.LongConsumer;
 /**
  * Finds, in one history, the reads that need a booking node although the gateways have edge caches.
  *
- * <p>No control foresees the arrivals. So in the mean the edge caches answer the most reads if they
- * hold the most probable keys, and every other key is <em>uncommon</em>. A read of such a key may
- * still share the call of an earlier one, which stays open for at most the rider's timeout.
+ * <p>No control foresees the arrivals. So in the mean the edge caches answer the most reads if
+ * those that a request tries hold the most probable keys, and every other key is <em>uncommon</em>.
+ * A read of such a key may still share the call of an earlier one, which stays open for at most the
+ * rider's timeout.
  */
 final class UncommonReads {
   /** Chance alone exceeds this many standard deviations once in 30,000 times. */

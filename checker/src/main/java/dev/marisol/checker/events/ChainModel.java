@@ -15,7 +15,7 @@ import java.util.List;
  *     {@code train * dayCount + day}
  * @param gatewayCaches whether a gateway may answer a read without a booking node
  * @param uncommonKeys with {@code gatewayCaches}, a {@code BitSet} of the keys that are less
- *     probable than as many other keys as all gateways can hold together
+ *     probable than as many other keys as the gateways that one request can try may hold together
  * @param faultLagNanos the longest time from the start event of a fault to its effect
  * @param startupNanos the shortest time from the end of a restart's duration to a running node
  * @param retrySpanNanos the longest that an uncooperative rider retries if all attempts fail at

@@ -35,6 +35,13 @@ final class CapacityAdvertiser {
 
   private static final int MAX_WAITER_COUNT = 1024;
   private static final double SATURATED_UTILIZATION = 0.95;
+
+  /**
+   * A chain that answers this multiple of a surveyed capacity was nearly idle at that survey, which
+   * then measured only the CPU of polls and pings.
+   */
+  private static final double MAX_LOAD_RATIO = 10;
+
   private static final int MAX_BOOKING_SAMPLE_COUNT = 65_536;
   private static final int MAX_STORE_SAMPLE_COUNT = 16;
 
@@ -56,6 +63,10 @@ final class CapacityAdvertiser {
   private KeyRouter router;
   private long advertisedCapacity;
   private double unsaturatedCapacity;
+
+  /** The same before the refill bound. */
+  private double surveyedCapacity;
+
   private boolean hasUnsaturatedSurvey;
   private long surveyedNanos;
   private int sampleCount;
@@ -124,7 +135,9 @@ final class CapacityAdvertiser {
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       // Nor may a survey without answers, in which the gateways were too busy to report.
       boolean isUnsaturated = utilization < SATURATED_UTILIZATION;
-      if (capacity > 0 && (isUnsaturated || !hasUnsaturatedSurvey)) {
+      boolean isOutdated = capacity > MAX_LOAD_RATIO * surveyedCapacity;
+      if (capacity > 0 && (isUnsaturated || !hasUnsaturatedSurvey || isOutdated)) {
+        surveyedCapacity = capacity;
         hasUnsaturatedSurvey = isUnsaturated;
         unsaturatedCapacity =
             new RefillBound(caches, router)

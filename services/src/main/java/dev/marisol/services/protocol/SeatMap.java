@@ -38,13 +38,8 @@ public final class SeatMap {
 
   public SeatMap withSold(int seat) {
     byte[] copy = bits.clone();
-    markSold(copy, seat);
+    copy[seat >>> 3] |= (byte) (1 << (seat & 7));
     return new SeatMap(copy);
-  }
-
-  /** Sets the bit of {@code seat} in {@code bits}, which no {@code SeatMap} may own. */
-  public static void markSold(byte[] bits, int seat) {
-    bits[seat >>> 3] |= (byte) (1 << (seat & 7));
   }
 
   public int countSold() {

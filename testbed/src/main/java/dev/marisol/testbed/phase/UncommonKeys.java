@@ -17,14 +17,17 @@ final class UncommonKeys {
   private UncommonKeys() {}
 
   /**
-   * The gateways could all hold different keys. Each load change that has other popular keys adds
-   * those: a released day, a hot train, or the most probable keys of another skew.
+   * The gateways could all hold different keys, and a request can try one gateway with each
+   * attempt. Each load change that has other popular keys adds those: a released day, a hot train,
+   * or the most probable keys of another skew.
    */
   static BitSet findKeys(Scenario scenario) {
     Inventory inventory = scenario.inventory();
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
     long entryCount =
-        (long) scenario.topology().countSlots(Tier.GATEWAY)
+        Math.min(
+                scenario.topology().countSlots(Tier.GATEWAY),
+                scenario.rider().calls().retries() + 1L)
             * settings.gatewayStage().eventLoopCount()
             * ServiceControls.createCacheLayout(settings).countEdgeEntries();
     BitSet keys = new BitSet();

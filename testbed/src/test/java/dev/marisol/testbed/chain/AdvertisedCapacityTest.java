@@ -79,6 +79,27 @@ class AdvertisedCapacityTest {
     assertThat(second.get(Figure.ADVERTISED_CAPACITY)).isGreaterThan(0.8 * 3000);
   }
 
+  /** Before the surge, polls take most of the CPU that the booking node uses. */
+  @Test
+  void isNotKeptAtTheEstimateOfANearlyIdleChainWhileSaturated() throws Exception {
+    Figures second =
+        simulateChain(
+                """
+                recovery_window: 1s
+                cpu_scale: 1
+                inventory: {trains: 500, days: 20}
+                workload: {rate: 200}
+                booking: {cpu: 0.03}
+                faults: [{at: 5s, type: surge, factor: 300, duration: 6s}]
+                """)
+            .timeline()
+            .get(9);
+
+    double answeredRate = second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT);
+    assertThat(second.get(Figure.ADVERTISED_CAPACITY))
+        .isBetween(0.3 * answeredRate, 1.1 * answeredRate);
+  }
+
   @Test
   void staysAtTheAnsweredRateInALongSlowdown() throws Exception {
     Figures during =
