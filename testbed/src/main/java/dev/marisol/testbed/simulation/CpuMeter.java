@@ -13,8 +13,11 @@ final class CpuMeter {
   /** When a real node compiles, and the CPU that it takes; see journal/cpu-limits.md. */
   enum Compilation {
     RESTART(300, 3500),
-    /** Timeouts, retries and backlogs run code that a healthy chain does not. */
-    FIRST_OVERLOAD(80, 650);
+    /**
+     * Timeouts, retries and backlogs run code that a healthy chain does not. The C1 figure is from
+     * journal/first-overload.md.
+     */
+    FIRST_OVERLOAD(50, 650);
 
     private final long c1Millis;
     private final long c2Millis;

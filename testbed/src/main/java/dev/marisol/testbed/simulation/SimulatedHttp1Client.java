@@ -1,6 +1,7 @@
 package dev.marisol.testbed.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedHttp1Client implements Caller {
   private static final long ROUND_TRIP_NANOS = MICROSECONDS.toNanos(150);
+
+  /** The initial retransmission timeout of RFC 6298, which doubles with each repeat. */
+  private static final long FIRST_SYN_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** {@code newConnection} is null on an established connection. */
   record Request(Message message, @Nullable PendingConnection newConnection)
@@ -69,8 +73,20 @@ final class SimulatedHttp1Client implements Caller {
     if (idle != null) {
       idle.establishedConnections()
           .call(new Request(message, null), context, timeoutNanos, new Exchange(idle, handler));
-      return;
+    } else {
+      connect(message, context, timeoutNanos, handler, FIRST_SYN_TIMEOUT_NANOS);
     }
+  }
+
+  /**
+   * A full queue drops the SYN, which the client's kernel repeats after {@code synTimeoutNanos}.
+   */
+  private void connect(
+      Message message,
+      RequestContext context,
+      long timeoutNanos,
+      ReplyHandler handler,
+      long synTimeoutNanos) {
     ServerLoop server = selectListeningLoop();
     if (server == null) {
       loop.schedule(ROUND_TRIP_NANOS, () -> handler.onFailure(CallFailure.NOT_SENT));
@@ -79,6 +95,11 @@ final class SimulatedHttp1Client implements Caller {
     Exchange exchange = new Exchange(server, handler);
     if (server.acceptQueue().tryAdd(exchange)) {
       server.newConnections().call(new Request(message, exchange), context, timeoutNanos, exchange);
+    } else if (synTimeoutNanos < timeoutNanos) {
+      long remainingNanos = timeoutNanos - synTimeoutNanos;
+      loop.schedule(
+          synTimeoutNanos,
+          () -> connect(message, context, remainingNanos, handler, 2 * synTimeoutNanos));
     } else {
       loop.schedule(timeoutNanos, () -> handler.onFailure(CallFailure.TIMEOUT));
     }
