@@ -40,6 +40,15 @@ that is the likely cause in 8100249, and was not traced. So the default follows 
 
 This gain is bought with cores: a gateway that had one may now use four. Controls off get them too.
 
+## On real processes
+
+Thousands of cached reads a second from one gateway on three cores, in three alternating rounds of h2load on three others. h2load may be the limit of the last h2c figures.
+
+| protocol | 1 loop | 3 loops |
+|---|--:|--:|
+| HTTP/1.1, 600 connections | 91, 59, 77 | 164, 132, 165 |
+| h2c, 6 connections | 710, 686, 502 | 934, 880, 905 |
+
 ## Limits
 
 - More gateways are better than more loops where memory allows: each has a whole edge cache, and its own collector's pauses.
