@@ -3,6 +3,7 @@ package dev.marisol.testbed.report;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -74,7 +75,7 @@ final class Headline {
         };
     String violated = describeViolations(result);
     boolean named =
-        !result.run().isExternalService() || !run.label().equals(result.run().controls());
+        !run.label().equals(ServiceSpec.CONTROLS.name()) || !result.run().isExternalService();
     return (named ? subject + " " : "")
         + outcome
         + (violated.isEmpty() ? "" : ", violating " + violated);

@@ -175,7 +175,7 @@ class OwnServiceIT {
     startRun("--allow-commands", "--controls=off,on", "--set=expect=recovered");
 
     assertThat(waitForOutput())
-        .contains("Controls off", "--critical 'PUT /api/orders/*'", "Report: ")
+        .contains("; with controls on the ", "--critical 'PUT /api/orders/*'", "Report: ")
         .doesNotContain("Warning: expect");
     JsonNode runs = readResult().get("runs");
     assertThat(runs).map(run -> run.get("controls").asText()).containsExactly("off", "on");
