@@ -1,0 +1,89 @@
+# A proxy for services that are not Java
+
+## Problem
+
+A team with a Node.js or Go service could learn that it collapses, but could not use the controls, and `--controls off,on` exited 2 for it.
+The targets were HAProxy's requests per core over HTTP/1.1 and twice that over HTTP/2, 85% goodput at five times the proxy's own capacity, and under 1 ms added at p99.
+The constraint was Netty's stock codecs, because a proxy parses hostile input and the gateway's own parsers know only the rider API.
+
+## Roofline
+
+An HTTP/1.1 request costs two reads and two writes, whoever proxies it. On loopback a write also runs the receiver's TCP stack. On the virtual EPYC cores used here,
+those four calls take 20 to 22 µs in both proxies, and HAProxy adds 10 µs of its own. So a proxy that did no work at all would reach 1.5 times HAProxy.
+
+With HTTP/2 from the client and HTTP/1.1 to the upstream, the upstream's two calls remain: 13 to 15 µs of HAProxy's 25. Twice its rate is below the kernel's share, and impossible.
+With HTTP/2 on both sides the kernel takes 2 µs of 10.5, so twice the rate leaves 3 µs for two HPACK decodings, two encodings and the state of two streams. Netty's codec alone takes
+about 70% of this proxy's 11 µs in user space. That target needs a codec of our own, like the gateway's.
+
+## Design
+
+| decision | the alternative, and why not |
+|---|---|
+| `--timeout` guides admission, and never ends a request | A 504 at the deadline would end every undeclared long poll. A client that has timed out closes its connection anyway |
+| A permit ends at the response's head, and is paused during the upload | Until the body's end, every event stream and slow download would become an overdue request. The price is that work after an early head is not seen |
+| The permit of a client that left stays for 5 s, and the upstream connection with it | Most servers keep working after a close. The gate would see free slots exactly when the service is collapsing |
+| Routes are learned, but only from responses that are not 3xx or 4xx | One queue mixes a slow route with a fast one. Learning at arrival lets a scanner fill the gate's 256 routes |
+| `RetryBudget` and `EndpointSelector` directly | `ClientStack` wants a whole reply as a value, and cannot stream |
+| The selector's backlog is the count of open requests | A latency average moves all traffic when one slow route's response arrives |
+| `FailureDetector` probes by connecting, and only after a failed connection | HTTP has no request that a server never queues, and probes every 10 ms would be load |
+| A read on a connection that was idle for 750 ms is retried without credit, and a write never uses one | At low rates the budget is empty, and the race with the server's idle timeout gave 502s. A free retry on any reused connection would double the attempts at a server that drops them |
+| The coalescing key has every header but seven | A list of credential headers is never complete. The price is that browsers with different cookies share nothing |
+| The mode is switched through a Unix socket in a private directory | A port needs a token, which ends up in logs |
+| HTTP/2 on `Http2ConnectionHandler` | `Http2MultiplexHandler` builds a channel and a pipeline for each stream. Not measured |
+| `marisol run` starts the proxy in its own JVM | A child process can be orphaned. The runner is nearly idle during a run |
+
+## Speed
+
+CPU per request in µs over HTTP/1.1, in alternating 1 s slices on a shared host whose speed varied by a third within a minute. Differences under 10% are noise.
+
+| step | HAProxy | proxy | its user space |
+|---|--:|--:|--:|
+| First version, the JVM's default young generation | 32.6 | 52.2 | 20.9 |
+| Only a 16 MiB young generation | 32.6 | 35.2 | 12.8 |
+| Only huge pages and compact object headers | 32.6 | 41.6 | 16.9 |
+| Only the pooled allocator | 32.6 | 48.5 | 21.2 |
+| Only io_uring; with a buffer ring | 32.6 | 44.8; 42.1 | 19.0; 19.1 |
+| Another series: 16 MiB and huge pages | 36.2 | 47.3 | 17.9 |
+| With `HeaderList`, one buffer per small message, and direct calls of the encoder (not measured apart) | 36.2 | 41.5 | 15.5 |
+| And only: a flush at each message's end | 36.2 | 43.0 | 16.5 |
+| And only: no recycler; the pooled allocator; io_uring | 36.2 | 41.1; 41.0; 40.7 | 14.6; 16.0; 16.6 |
+
+The profile is flat, and its top entries are the first touch of each of a channel's objects, so the cost is cache misses more than instructions. The gate takes 4% of the user time.
+On an idle machine, two samples each of G1, io_uring, more inlining, unchecked buffers and young generations of 16 and 64 MiB were all within the noise of one another, and 4 MiB was a third slower.
+I kept 64 MiB with huge pages: with 16 MiB the p99 latency at 2,000 requests/s was 851 µs, against 521 µs with the default. io_uring stays out, since it gained under 10% and containers often forbid it.
+
+Over HTTP/2 on both sides, the first version took 21.4 µs where HAProxy took 11.0. Array-backed headers and the uniform byte distributor together brought it to 12 to 17 beside 10.5.
+
+FINAL
+
+## The proxy's own overload
+
+The test gives the proxy a tenth of a core, and offers five times its capacity from an open-loop client with a 1 s timeout. A refusal needs two of an answer's four system calls,
+so refusing cannot work beyond twice the capacity. The excess has to stay unread. Netty accepts 16 connections an iteration, which does that by itself: the accepted connections are served in 80 ms.
+
+| accept queue | goodput in the first overload; in a second one, 3 s later |
+|---|---|
+| 4,096, admission off | 87%; **0%** |
+| 511, admission off | 91%; 75% |
+
+With 4,096 the proxy has a metastable state of its own. It accepts about 600 connections a second, so each has waited 7 s, and all of its CPU goes to clients that have left. 511 bounds that age.
+
+The gate sometimes takes the loop's lag for a queue at the upstream and sheds, and those refusals take CPU from answers. `LagCompensator` paused each permit for three iterations while the loop was saturated.
+
+| answers/s, three runs | | | |
+|---|--:|--:|--:|
+| Without it | 2,243 | 1,384 | 1,736 |
+| With it | 2,144 | 1,220 | 874 |
+
+It gained nothing, because a gate that already limits admits too few requests for the loop to look saturated. Counting arrivals instead gave 1,175 to 1,494, against 1,591 to 1,766 without it. A paused permit also takes no slot,
+so a flood would overrun a small upstream. It is in the commit "Keep the proxy's goodput when its own CPU is saturated", and was removed. The right repair is probably a way to tell the gate how much of a latency was the caller's own.
+
+## What the tests found, and wrong guesses
+
+- **I first measured 80 to 180 µs.** On one core the JIT compiler took half of the CPU for over 15 s. The benchmark now warms up on four cores, and the manual states the cold start.
+- **A key of another certificate was accepted at the start,** and failed each handshake. The proxy now runs one handshake in memory.
+- **Netty's request encoder rewrites bytes above 127** in the target as UTF-8, and **its decoder gives a GET a body of 8 bytes** if it has the key headers of an old WebSocket draft. Both were found by reading its source.
+- **Its decoder ends a body without a length at a reset** as at a clean close, which would have turned a truncated response into a complete one.
+- **A coalescing leader that hung** would have collected followers for five minutes, and one that was shed sent them all to the gate. They now join a new leader.
+- **Netty logs each frame of a reset stream** on the event loop, which the random test showed. That log is off.
+- **The testbed's generator misled me** about the overload: its progress table counts late, and looked like a collapse where the totals gave about 100%. `open-loop.c` replaced it here.
