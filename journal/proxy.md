@@ -13,7 +13,7 @@ those four calls take 20 to 22 µs in both proxies, and HAProxy adds 10 µs of i
 
 With HTTP/2 from the client and HTTP/1.1 to the upstream, the upstream's two calls remain: 13 to 15 µs of HAProxy's 25. Twice its rate is below the kernel's share, and impossible.
 With HTTP/2 on both sides the kernel takes 2 µs of 10.5, so twice the rate leaves 3 µs for two HPACK decodings, two encodings and the state of two streams. Netty's codec alone takes
-about 70% of this proxy's 11 µs in user space. That target needs a codec of our own, like the gateway's.
+about two thirds of the user time in a profile of the first version, which is 11 µs now. That target needs a codec of our own, like the gateway's.
 
 ## Design
 
@@ -49,12 +49,12 @@ CPU per request in µs over HTTP/1.1, in alternating 1 s slices on a shared host
 | And only: no recycler; the pooled allocator; io_uring | 36.2 | 41.1; 41.0; 40.7 | 14.6; 16.0; 16.6 |
 
 The profile is flat, and its top entries are the first touch of each of a channel's objects, so the cost is cache misses more than instructions. The gate takes 4% of the user time.
-On an idle machine, two samples each of G1, io_uring, more inlining, unchecked buffers and young generations of 16 and 64 MiB were all within the noise of one another, and 4 MiB was a third slower.
+On an idle machine, two samples each of G1, io_uring, more inlining, unchecked buffers and young generations of 16 and 64 MiB could not be told apart: samples of one setting ranged from 32 to 50. With 4 MiB both were over 42.
 I kept 64 MiB with huge pages: with 16 MiB the p99 latency at 2,000 requests/s was 851 µs, against 521 µs with the default. io_uring stays out, since it gained under 10% and containers often forbid it.
 
 Over HTTP/2 on both sides, the first version took 21.4 µs where HAProxy took 11.0. Array-backed headers and the uniform byte distributor together brought it to 12 to 17 beside 10.5.
 
-FINAL
+The final figures are in docs/proxy.md.
 
 ## The proxy's own overload
 
@@ -86,4 +86,5 @@ so a flood would overrun a small upstream. It is in the commit "Keep the proxy's
 - **Its decoder ends a body without a length at a reset** as at a clean close, which would have turned a truncated response into a complete one.
 - **A coalescing leader that hung** would have collected followers for five minutes, and one that was shed sent them all to the gate. They now join a new leader.
 - **Netty logs each frame of a reset stream** on the event loop, which the random test showed. That log is off.
+- **One connection in 72,000 random requests failed with `NotYetConnectedException`.** Netty's bootstrap registers a socket and connects it in two tasks, and a busy loop can poll between them. That is my reading of the stack trace; they are now one task.
 - **The testbed's generator misled me** about the overload: its progress table counts late, and looked like a collapse where the totals gave about 100%. `open-loop.c` replaced it here.

@@ -22,6 +22,7 @@ import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -96,7 +97,10 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
     }
   }
 
-  /** Returns a future of a connection that has completed any TLS handshake. */
+  /**
+   * Returns a future of a connection that has completed any TLS handshake. Runs on {@code
+   * eventLoop}.
+   */
   Future<Channel> connect(EventLoop eventLoop, boolean usesHttp2) {
     SslContext context = usesHttp2 ? http2Context : http1Context;
     Promise<Channel> result = eventLoop.newPromise();
@@ -142,16 +146,8 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
     }
     int addressIndex = (firstIndex + attemptIndex) % candidates.size();
     ChannelFuture connection =
-        new Bootstrap()
-            .group(eventLoop)
-            .channelFactory(Transport.getClientFactory())
-            .disableResolver()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
-            .option(ChannelOption.SO_KEEPALIVE, true)
-            // A server may answer an upload early and close. Its response must still be read.
-            .option(ChannelOption.AUTO_CLOSE, false)
-            .handler(new ClosingHandler())
-            .connect(candidates.get(addressIndex), address.port());
+        connectSocket(
+            eventLoop, new InetSocketAddress(candidates.get(addressIndex), address.port()));
     connection.addListener(
         unused -> {
           if (connection.isSuccess()) {
@@ -163,6 +159,24 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
             result.setFailure(connection.cause());
           }
         });
+  }
+
+  /**
+   * Registers and connects in one task. {@link Bootstrap#connect} takes two, and a busy loop that
+   * polls between them finds the unconnected socket readable, and fails it.
+   */
+  private ChannelFuture connectSocket(EventLoop eventLoop, InetSocketAddress target) {
+    ChannelFuture registration =
+        new Bootstrap()
+            .group(eventLoop)
+            .channelFactory(Transport.getClientFactory())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            // A server may answer an upload early and close. Its response must still be read.
+            .option(ChannelOption.AUTO_CLOSE, false)
+            .handler(new ClosingHandler())
+            .register();
+    return registration.cause() == null ? registration.channel().connect(target) : registration;
   }
 
   private void logFailure(Throwable cause) {
@@ -200,7 +214,12 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
   /** HTTP has no request that a server never queues, so the probe is a connection attempt. */
   @Override
   public void sendProbe(long timeoutNanos, Runnable onReply) {
-    Future<Channel> connection = connect(group.next(), /* usesHttp2= */ false);
+    EventLoop eventLoop = group.next();
+    eventLoop.execute(() -> probeConnection(eventLoop, onReply));
+  }
+
+  private void probeConnection(EventLoop eventLoop, Runnable onReply) {
+    Future<Channel> connection = connect(eventLoop, /* usesHttp2= */ false);
     connection.addListener(
         unused -> {
           if (connection.isSuccess()) {

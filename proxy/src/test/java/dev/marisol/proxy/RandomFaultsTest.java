@@ -44,7 +44,9 @@ class RandomFaultsTest {
   private final Queue<String> corruptTargets = new ConcurrentLinkedQueue<>();
   private final AtomicInteger answerCount = new AtomicInteger();
 
-  /** Each body is a function of its target, so that both ends can check it. Some exceed a window. */
+  /**
+   * Each body is a function of its target, so that both ends can check it. Some exceed a window.
+   */
   private static String createBody(String target) {
     int maxCount = Math.floorMod(target.hashCode(), 16) == 0 ? 40_000 : 40;
     return target.repeat(new SplittableRandom(target.hashCode()).nextInt(maxCount));
@@ -58,14 +60,18 @@ class RandomFaultsTest {
     StringBuilder text = new StringBuilder("Transfer-Encoding: chunked\r\n\r\n");
     for (int start = 0, end; start < body.length(); start = end) {
       end = Math.min(body.length(), start + 1 + random.nextInt(body.length()));
-      text.append(Integer.toHexString(end - start)).append("\r\n").append(body, start, end).append("\r\n");
+      text.append(Integer.toHexString(end - start))
+          .append("\r\n")
+          .append(body, start, end)
+          .append("\r\n");
     }
     return text + "0\r\n\r\n";
   }
 
   private void respond(Head head, RawConnection server) throws IOException {
     String target = head.line().split(" ", -1)[1];
-    SplittableRandom random = new SplittableRandom(Long.parseLong(head.listValues("x-request-id").get(0)));
+    SplittableRandom random =
+        new SplittableRandom(Long.parseLong(head.listValues("x-request-id").get(0)));
     if (head.line().startsWith("POST")) {
       writeCountsByTarget.merge(target, 1, Integer::sum);
       if (!server.readBody(head).equals(createBody(target))) {
@@ -87,12 +93,20 @@ class RandomFaultsTest {
     for (int index = 0; index < REQUESTS_PER_CLIENT; index++) {
       long id = random.nextLong(Long.MAX_VALUE);
       boolean isWrite = random.nextInt(3) == 0;
-      String target = isWrite || random.nextBoolean() ? "/own/" + id : "/shared/" + random.nextInt(SHARED_KEY_COUNT);
+      String target =
+          isWrite || random.nextBoolean()
+              ? "/own/" + id
+              : "/shared/" + random.nextInt(SHARED_KEY_COUNT);
       String request =
           "%s %s HTTP/1.1\r\nHost: shop\r\nX-Request-Id: %d\r\n%s"
-              .formatted(isWrite ? "POST" : "GET", target, id, isWrite ? frameBody(createBody(target), random) : "\r\n");
+              .formatted(
+                  isWrite ? "POST" : "GET",
+                  target,
+                  id,
+                  isWrite ? frameBody(createBody(target), random) : "\r\n");
       boolean leaves = random.nextInt(15) == 0;
-      int sentLength = leaves && random.nextBoolean() ? random.nextInt(request.length()) : request.length();
+      int sentLength =
+          leaves && random.nextBoolean() ? random.nextInt(request.length()) : request.length();
       client.writeText(request.substring(0, sentLength));
       if (leaves || !tryReadResponse(client, target)) {
         client.close();
@@ -120,12 +134,15 @@ class RandomFaultsTest {
   }
 
   static Stream<Arguments> listCases() {
-    return Seeds.streamSeeds(1).boxed().flatMap(seed -> Arrays.stream(Hop.values()).map(hop -> Arguments.of(hop, seed)));
+    return Seeds.streamSeeds(1)
+        .boxed()
+        .flatMap(seed -> Arrays.stream(Hop.values()).map(hop -> Arguments.of(hop, seed)));
   }
 
   @ParameterizedTest
   @MethodSource("listCases")
-  void givesEachClientItsOwnResponseRepeatsNoWriteAndLeaksNoPermit(Hop hop, long seed) throws Exception {
+  void givesEachClientItsOwnResponseRepeatsNoWriteAndLeaksNoPermit(Hop hop, long seed)
+      throws Exception {
     ProxyServer inner =
         fixture.startProxy(
             options -> {
@@ -135,12 +152,15 @@ class RandomFaultsTest {
             fixture.createUpstream().serve(this::respond).getAddress(),
             fixture.createUpstream().serve(this::respond).getAddress());
     ProxyServer front =
-        hop == Hop.HTTP1 ? inner : fixture.startProxy(options -> options.usesHttp2 = true, getAddress(inner));
+        hop == Hop.HTTP1
+            ? inner
+            : fixture.startProxy(options -> options.usesHttp2 = true, getAddress(inner));
     // The gate counts permits, but does not shed in response to the faults.
     List.of(inner, front).forEach(proxy -> proxy.setMode(Mode.OBSERVE_ONLY));
 
     List<FutureTask<Void>> clients =
-        new SplittableRandom(seed).splits(CLIENT_COUNT)
+        new SplittableRandom(seed)
+            .splits(CLIENT_COUNT)
             .map(random -> runInBackground(() -> runClient(front, (SplittableRandom) random)))
             .toList();
     for (FutureTask<Void> client : clients) {
@@ -150,6 +170,11 @@ class RandomFaultsTest {
     assertThat(answerCount.get()).isGreaterThan(CLIENT_COUNT * REQUESTS_PER_CLIENT * 3 / 4);
     assertThat(corruptTargets).isEmpty();
     assertThat(Set.copyOf(writeCountsByTarget.values())).containsExactly(1);
-    waitUntil(() -> readMetric(front, "running") + readMetric(inner, "running") + readMetric(front, "connections") == 0);
+    waitUntil(
+        () ->
+            readMetric(front, "running")
+                    + readMetric(inner, "running")
+                    + readMetric(front, "connections")
+                == 0);
   }
 }
