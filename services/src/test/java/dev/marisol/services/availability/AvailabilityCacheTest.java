@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.retry.Backoff;
@@ -19,11 +20,17 @@ import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metrics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvailabilityCacheTest {
   private static final long SECOND = SECONDS.toNanos(1);
@@ -180,6 +187,61 @@ class AvailabilityCacheTest {
     assertThat(cache.get(1)).isInstanceOf(Miss.class);
   }
 
+  /**
+   * Fills are up to 50 sales behind or ahead of the feed. The 20,000 rows take two chunks, and
+   * evictions reuse them.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyEntryHasExactlyTheSalesUpToItsVersion(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AvailabilityTable table = createTable(20_000);
+    List<Sale> sales = new ArrayList<>();
+    long[] hashes = new long[10_101];
+    for (int index = 0; index + 1 < hashes.length; index++) {
+      sales.add(new Sale(random.nextInt(1000), random.nextInt(16)));
+      hashes[index + 1] = hashes[index] + sales.get(index).getHash();
+    }
+    Map<Integer, List<Integer>> salesByKey =
+        IntStream.range(0, sales.size())
+            .boxed()
+            .collect(groupingBy(index -> sales.get(index).key()));
+    BiFunction<Integer, Long, SeatMap> findSeats =
+        (key, version) ->
+            salesByKey.getOrDefault(key, List.of()).stream()
+                .filter(index -> index < version)
+                .map(index -> sales.get(index).seat())
+                .reduce(EMPTY, SeatMap::withSold, (left, right) -> right);
+    long nowNanos = environment.loop().nanoTime();
+    int trackedCount = 0;
+
+    for (int version = 10; version <= 10_000; version += 10) {
+      feeds
+          .getFeed(0)
+          .applyChanges(
+              new Changes(version - 10, sales.subList(version - 10, version), hashes[version]),
+              nowNanos);
+      for (int step = 0; step < 100; step++) {
+        int key = random.nextInt(step % 2 == 0 ? 1000 : 100_000);
+        int fillVersion = Math.max(0, version + random.nextInt(-50, 50));
+        SeatMap seats = findSeats.apply(key, (long) fillVersion);
+        table.putValue(key, new SeatSnapshot(seats, fillVersion, hashes[fillVersion], nowNanos, 0));
+
+        int readKey = random.nextInt(2000);
+        SeatSnapshot entry = table.findValue(readKey);
+        if (entry != null) {
+          assertThat(entry.version()).isGreaterThanOrEqualTo(version);
+          assertThat(entry.salesHash()).isEqualTo(hashes[(int) entry.version()]);
+          assertThat(entry.sold()).isEqualTo(findSeats.apply(readKey, entry.version()));
+          trackedCount++;
+        }
+      }
+    }
+
+    assertThat(trackedCount).isGreaterThan(40_000);
+    assertThat(table.countRows()).isEqualTo(20_000);
+  }
+
   private FillToken readToken(int key) {
     return ((Miss) cache.get(key)).token();
   }
@@ -199,6 +261,10 @@ class AvailabilityCacheTest {
   }
 
   private AvailabilityCache createCache() {
+    return new AvailabilityCache(createTable(2), environment, new Metrics());
+  }
+
+  private AvailabilityTable createTable(int maxEntryCount) {
     ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, Backoff.NONE);
     ChainSettings.Stage stage = new ChainSettings.Stage(0, 0, 1, SECOND);
     ChainSettings settings =
@@ -217,9 +283,7 @@ class AvailabilityCacheTest {
             ControlSet.ON,
             Map.of(),
             /* hasHttp1Riders= */ false);
-    return new AvailabilityCache(
-        new AvailabilityTable(settings, environment.loop(), feeds, new LruEviction(2)),
-        environment,
-        new Metrics());
+    return new AvailabilityTable(
+        settings, environment.loop(), feeds, new LruEviction(maxEntryCount));
   }
 }
