@@ -38,6 +38,21 @@ enum JvmProfile {
    */
   BUSY_GATEWAY("-XX:+UseSerialGC -Xms768m -Xmn192m -XX:MaxTenuringThreshold=2"),
 
+  /**
+   * A gateway with a large share of a core's work. Its pooled requests are scattered over hundreds
+   * of megabytes in a collapse, so huge pages save many misses of the TLB.
+   */
+  VERY_BUSY_GATEWAY(
+      "-XX:+UseSerialGC -Xms1g -Xmx8g -Xmn192m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"),
+
+  /**
+   * The same for a booking node. In a collapse, a query of the store lives for about a second, and
+   * must die in the young generation: full collections would otherwise grow the heap to its limit.
+   */
+  VERY_BUSY_BOOKING(
+      "-XX:+UseSerialGC -Xms1280m -Xmn768m -XX:SurvivorRatio=6 -XX:TargetSurvivorRatio=90"
+          + " -XX:MaxTenuringThreshold=3 -XX:+UseTransparentHugePages"),
+
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
 
@@ -84,8 +99,12 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
+    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.GATEWAY) {
+      return VERY_BUSY_GATEWAY;
+    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.BOOKING) {
+      return VERY_BUSY_BOOKING;
     } else if (isBusy && tier == Tier.GATEWAY) {
-      return isRescued && nodeRate < MIN_VERY_BUSY_REQUEST_RATE ? LARGE_HEAP : BUSY_GATEWAY;
+      return isRescued ? LARGE_HEAP : BUSY_GATEWAY;
     }
     return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }
