@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures one gateway and one booking node of the build on the class path, for node-cost. Each is
  * a process with the JVM options of a run. Reads start inside the gateway, so HTTP is left out.
+ * The booking node stands for all eight, so that the gateway has as many connections as in a run.
  * This process is their cache and store. In a collapse its cache always misses, and its store never
  * answers a query.
  *
@@ -76,7 +77,7 @@ public final class NodeCost {
     // The pools have the default size for the 45,000 reads/s of one collapsed gateway.
     String yaml =
         """
-        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        topology: {gateways: 1, booking_nodes: 8, cache_nodes: 1, store_shards: 1, replicas: 1}
         gateway: {max_concurrency: %d}
         booking: {max_concurrency: %d}
         """
@@ -100,7 +101,7 @@ public final class NodeCost {
   private void measureNodes() throws Exception {
     NettyEventLoop loop = startLoop(Tier.CACHE);
     for (Tier tier : List.of(Tier.CACHE, Tier.STORE)) {
-      NettyTransport transport = createTransport(loop, tier);
+      NettyTransport transport = createTransport(loop, settings.topology().getFirstIndex(tier));
       RpcServer server =
           new RpcServer(
               loop, (request, context, caller) -> answer(tier, request, loop, caller), () -> 0);
@@ -138,8 +139,9 @@ public final class NodeCost {
   }
 
   private Process startNode(Tier tier) throws Exception {
+    double chainRate = (double) rate * settings.topology().countNodes(tier);
     List<String> command =
-        new ArrayList<>(JvmCommand.buildNodeCommand(settings, tier, rate, 2, false));
+        new ArrayList<>(JvmCommand.buildNodeCommand(settings, tier, chainRate, 2, false));
     command.remove(command.size() - 1);
     Arrays.stream(System.getenv().getOrDefault(tier + "_OPTIONS", "").split(" "))
         .filter(option -> !option.isEmpty())
@@ -164,10 +166,14 @@ public final class NodeCost {
   private void runNode(Tier tier) throws Exception {
     NettyEventLoop loop = startLoop(tier);
     loop.runAndWait(loop::enableClockCaching);
-    Environment environment = new Environment(loop, createTransport(loop, tier), random, null);
     int nodeIndex = settings.topology().getFirstIndex(tier);
+    Environment environment = new Environment(loop, createTransport(loop, nodeIndex), random, null);
     RunningNode node =
         loop.callAndWait(() -> NodeAssembly.startNode(settings, nodeIndex, environment));
+    for (int offset = 1; offset < settings.topology().countNodes(tier); offset++) {
+      NettyTransport transport = createTransport(loop, nodeIndex + offset);
+      loop.runAndWait(() -> new RpcServer(loop, node, () -> 0).listen(transport));
+    }
     if (tier == Tier.GATEWAY) {
       loop.execute(() -> sendReads(loop, node, loop.nanoTime()));
     }
@@ -238,8 +244,7 @@ public final class NodeCost {
         "requests", PollSchedules.DEFAULT.getSchedule(tier), NanoClock.SYSTEM);
   }
 
-  private NettyTransport createTransport(NettyEventLoop loop, Tier tier) {
-    int nodeIndex = settings.topology().getFirstIndex(tier);
+  private NettyTransport createTransport(NettyEventLoop loop, int nodeIndex) {
     var transportSettings =
         new NettyTransport.Settings(
             nodeIndex,
