@@ -35,6 +35,11 @@ public final class Route {
     return List.of(indexes);
   }
 
+  /** Returns the number of attempts so far. */
+  public int countAttempts() {
+    return getCount(packedIndexes) + laterIndexes.length;
+  }
+
   /** Empties the route of a call that has ended, so that another call can use it. */
   public void clear() {
     PACKED_INDEXES.lazySet(this, 0);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingCalls {
   private static final int MAX_SEARCH_STEPS = 8;
+  private static final int PREFETCH_COUNT = 32;
 
   private final EventLoop loop;
   private final CallTable calls = new CallTable();
@@ -30,6 +31,7 @@ public final class PendingCalls {
 
   private @Nullable Timer timer;
   private long timerNanos;
+  private int unusedPrefetchSum;
 
   PendingCalls(EventLoop loop) {
     this.loop = loop;
@@ -148,9 +150,24 @@ public final class PendingCalls {
     timer = loop.schedule(Math.max(0, timerNanos - loop.nanoTime()), expiryTask);
   }
 
+  private boolean hasExpired(int slot, long nowNanos) {
+    return slot != NO_SLOT && calls.getExpiryNanos(slot) <= nowNanos;
+  }
+
+  private void prefetchHandlers(long nowNanos) {
+    int slot = calls.getFirstSlot();
+    for (int count = 0; count < PREFETCH_COUNT && hasExpired(slot, nowNanos); count++) {
+      unusedPrefetchSum += calls.getHandler(slot).prefetchState();
+      slot = calls.getNextSlot(slot);
+    }
+  }
+
   private void expireCalls() {
     long nowNanos = loop.nanoTime();
-    while (calls.size() > 0 && calls.getExpiryNanos(calls.getFirstSlot()) <= nowNanos) {
+    for (int count = 0; hasExpired(calls.getFirstSlot(), nowNanos); count++) {
+      if (count % PREFETCH_COUNT == 0) {
+        prefetchHandlers(nowNanos);
+      }
       removeCall(calls.getFirstSlot()).onFailure(CallFailure.TIMEOUT);
     }
     timer = null;

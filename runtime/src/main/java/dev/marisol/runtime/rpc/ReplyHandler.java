@@ -5,7 +5,7 @@ import dev.marisol.runtime.Message;
 import java.util.function.Consumer;
 
 /** Receives the outcome of one call: exactly one of {@code onReply} and {@code onFailure}. */
-public interface ReplyHandler {
+public interface ReplyHandler extends Prefetchable {
   /** Returns a handler that ignores {@link #onEndpointSilent}. */
   static ReplyHandler of(Consumer<Message> onReply, Consumer<CallFailure> onFailure) {
     return new ReplyHandler() {

@@ -108,6 +108,11 @@ final class FixedRetryClient implements RequestHandler {
     }
 
     @Override
+    public int prefetchState() {
+      return route.countAttempts() + (attemptIndex < settings.retries() ? 0 : super.prefetchState());
+    }
+
+    @Override
     public void onReply(Message reply) {
       endAttempt(
           requireNonNull(members).getBalancer().recordReply(endpointIndex, reply, isRetry()));

@@ -178,6 +178,11 @@ public final class StaticPool {
       private @Nullable Responder responder;
 
       @Override
+      public int prefetchState() {
+        return responder == null ? 0 : responder.prefetchState();
+      }
+
+      @Override
       public void reply(Message reply) {
         Responder caller = requireNonNull(responder, "a request got a second reply");
         responder = null;

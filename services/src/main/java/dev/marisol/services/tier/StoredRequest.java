@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.runtime.rpc.Prefetchable;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * its context as primitive values, so the objects that they arrived in die young. Other requests
  * are rare, and are kept as they are. See journal/rpc-request-path.md.
  */
-public class StoredRequest {
+public class StoredRequest implements Prefetchable {
   /** The length of the array part that {@link #moveTo} writes. */
   static final int VALUE_COUNT = 4;
 
@@ -29,6 +30,12 @@ public class StoredRequest {
   private byte priorityLevel;
   private boolean hasDeadline;
   private boolean isRetry;
+
+  /** Prefetches the state for the reply. */
+  @Override
+  public int prefetchState() {
+    return key + (responder == null ? 0 : responder.prefetchState());
+  }
 
   protected final void storeRequest(Message request, RequestContext context) {
     if (request instanceof ReadAvailability read) {
