@@ -70,7 +70,10 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
    */
   public int selectReplica(Q request, Route route, boolean isRetry) {
     return selector.selectEndpoint(
-        affinity.getHomeIndex(request), affinity.getSubstituteHash(request), route, isRetry);
+        selector.usesHome() ? affinity.getHomeIndex(request) : 0,
+        affinity.getSubstituteHash(request),
+        route,
+        isRetry);
   }
 
   /**

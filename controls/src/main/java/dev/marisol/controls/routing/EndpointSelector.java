@@ -175,6 +175,11 @@ public final class EndpointSelector {
     return Math.min(index / MAX_CELL_SIZE, Math.max(1, endpointCount / MAX_CELL_SIZE) - 1);
   }
 
+  /** Returns whether a selection depends on its {@code homeIndex}. */
+  public boolean usesHome() {
+    return balancing == Balancing.AFFINITY || candidates.length >= 2 * MAX_CELL_SIZE;
+  }
+
   /** Notes that the endpoint at {@code index} answered a call. */
   public void recordAnswer(int index) {
     failureOdds[index].recordAnswer();

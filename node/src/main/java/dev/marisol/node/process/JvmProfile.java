@@ -46,12 +46,15 @@ enum JvmProfile {
       "-XX:+UseSerialGC -Xms1g -Xmx8g -Xmn192m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"),
 
   /**
-   * The same for a booking node. In a collapse, a query of the store lives for about a second, and
-   * must die in the young generation: full collections would otherwise grow the heap to its limit.
+   * The same for a booking node. In a collapse, each query of the store outlives a young
+   * collection. A larger young generation would copy them less often, but in pauses of a second.
    */
   VERY_BUSY_BOOKING(
-      "-XX:+UseSerialGC -Xms1280m -Xmn768m -XX:SurvivorRatio=6 -XX:TargetSurvivorRatio=90"
-          + " -XX:MaxTenuringThreshold=3 -XX:+UseTransparentHugePages"),
+      "-XX:+UseSerialGC -Xms768m -Xmn64m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"),
+
+  /** A cache node, whose table of rows gains from huge pages too. */
+  VERY_BUSY_CACHE(
+      "-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2 -XX:+UseTransparentHugePages"),
 
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
@@ -99,10 +102,10 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
-    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.GATEWAY) {
-      return VERY_BUSY_GATEWAY;
-    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.BOOKING) {
-      return VERY_BUSY_BOOKING;
+    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier != Tier.STORE) {
+      return tier == Tier.GATEWAY
+          ? VERY_BUSY_GATEWAY
+          : tier == Tier.BOOKING ? VERY_BUSY_BOOKING : VERY_BUSY_CACHE;
     } else if (isBusy && tier == Tier.GATEWAY) {
       return isRescued ? LARGE_HEAP : BUSY_GATEWAY;
     }

@@ -266,8 +266,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     flushes.add(flush);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A thread has only its identity.
   private boolean isLoopThread() {
-    return Thread.currentThread().equals(thread);
+    return Thread.currentThread() == thread;
   }
 
   private void recordRead(boolean isFull) {

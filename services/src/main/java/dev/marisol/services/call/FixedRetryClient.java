@@ -109,7 +109,8 @@ final class FixedRetryClient implements RequestHandler {
 
     @Override
     public int prefetchState() {
-      return route.countAttempts() + (attemptIndex < settings.retries() ? 0 : super.prefetchState());
+      return route.countAttempts()
+          + (attemptIndex < settings.retries() ? 0 : super.prefetchState());
     }
 
     @Override

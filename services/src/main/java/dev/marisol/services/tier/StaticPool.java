@@ -1,7 +1,5 @@
 package dev.marisol.services.tier;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -10,7 +8,6 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool.Waiter;
-import org.jspecify.annotations.Nullable;
 
 /** The fixed pool and FIFO queue of a tier without admission control. */
 public final class StaticPool {
@@ -164,7 +161,7 @@ public final class StaticPool {
     @Override
     public void startRequest(Message request, RequestContext context, Responder responder) {
       Slot slot = slots.acquire();
-      slot.responder = responder;
+      slot.storeResponder(responder);
       handler.handle(request, context, slot);
     }
 
@@ -174,18 +171,10 @@ public final class StaticPool {
       servicePool.recordReply();
     }
 
-    private final class Slot implements Responder {
-      private @Nullable Responder responder;
-
-      @Override
-      public int prefetchState() {
-        return responder == null ? 0 : responder.prefetchState();
-      }
-
+    private final class Slot extends StoredResponder implements Responder {
       @Override
       public void reply(Message reply) {
-        Responder caller = requireNonNull(responder, "a request got a second reply");
-        responder = null;
+        Responder caller = takeResponder();
         slots.release(this);
         activeCount--;
         caller.reply(reply);

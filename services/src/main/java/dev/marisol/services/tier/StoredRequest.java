@@ -1,12 +1,10 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.Prefetchable;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +13,13 @@ import org.jspecify.annotations.Nullable;
  * its context as primitive values, so the objects that they arrived in die young. Other requests
  * are rare, and are kept as they are. See journal/rpc-request-path.md.
  */
-public class StoredRequest implements Prefetchable {
+public class StoredRequest extends StoredResponder {
   /** The length of the array part that {@link #moveTo} writes. */
   static final int VALUE_COUNT = 4;
 
   /** Null for a read. */
   private @Nullable Message otherRequest;
 
-  private @Nullable Responder responder;
   private int key;
   private float edgeShare;
   private long startNanos;
@@ -30,12 +27,6 @@ public class StoredRequest implements Prefetchable {
   private byte priorityLevel;
   private boolean hasDeadline;
   private boolean isRetry;
-
-  /** Prefetches the state for the reply. */
-  @Override
-  public int prefetchState() {
-    return key + (responder == null ? 0 : responder.prefetchState());
-  }
 
   protected final void storeRequest(Message request, RequestContext context) {
     if (request instanceof ReadAvailability read) {
@@ -108,19 +99,5 @@ public class StoredRequest implements Prefetchable {
 
   protected final void markAsRetry() {
     isRetry = true;
-  }
-
-  protected final void storeResponder(Responder newResponder) {
-    responder = newResponder;
-  }
-
-  /** Returns the responder once. A second reply could otherwise reach another request's caller. */
-  protected final Responder takeResponder() {
-    Responder taken = responder;
-    if (taken == null) {
-      throw new IllegalStateException("a request got a second reply");
-    }
-    responder = null;
-    return taken;
   }
 }
