@@ -38,6 +38,9 @@ Simulated stored incidents with the costs of 0.4.0 and no edge cache, one run ea
 A constant default is wrong either way. Under a quota, further loops only add wake-ups. A light gateway sends smaller batches to its booking nodes, which then spend their own quota on system calls;
 that is the likely cause in 8100249, and was not traced. So the default follows the planned rate, the protocol and the quota. It ignores `workload.rate_factor`, or a sweep would add cores as it raised the load.
 
+The seeds 8100300 to 8100599 were not used for that choice. 21 of them get several loops by default. With the edge cache, those have an avoidable loss of 35,324 requests against 74,087 with one loop,
+3,255 lost bookings against 3,566, and 5,120 late failures against 274,125. Four incidents hold that gain, and two lose about 500 requests more.
+
 This gain is bought with cores: a gateway that had one may now use four. Controls off get them too.
 
 ## On real processes
