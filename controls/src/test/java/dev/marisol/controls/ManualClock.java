@@ -1,8 +1,11 @@
 package dev.marisol.controls;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,6 +19,10 @@ public final class ManualClock implements Scheduler {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+
+  /** A removal from the middle of the queue would take linear time. */
+  private final Set<Task> cancelledTasks = Collections.newSetFromMap(new WeakHashMap<>());
+
   private long nextSequence;
 
   @Override
@@ -30,8 +37,10 @@ public final class ManualClock implements Scheduler {
   public synchronized void advanceTo(long nanos) {
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= nanos) {
       Task task = tasks.remove();
-      nowNanos.set(task.dueNanos());
-      task.action().run();
+      if (!cancelledTasks.remove(task)) {
+        nowNanos.set(task.dueNanos());
+        task.action().run();
+      }
     }
     nowNanos.set(nanos);
   }
@@ -44,7 +53,7 @@ public final class ManualClock implements Scheduler {
   }
 
   private synchronized void cancelTask(Task task) {
-    tasks.remove(task);
+    cancelledTasks.add(task);
   }
 
   public Deadline createDeadline(Duration timeout) {

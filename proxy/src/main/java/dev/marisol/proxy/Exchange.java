@@ -213,11 +213,16 @@ final class Exchange extends LoopMember implements RequestHandler {
     int statusCode = head.status().code();
     HttpStatusClass statusClass = head.status().codeClass();
     if (permit != null) {
-      if (statusClass == HttpStatusClass.SERVER_ERROR) {
+      boolean isLate = context.deadline().isExpired();
+      if (statusClass == HttpStatusClass.SERVER_ERROR || (isLate && client == null)) {
         permit.closeAsFailure();
       } else if (statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
         permit.discard();
       } else {
+        if (isLate) {
+          controls.gate.markAsynchronous(
+              permit); // Its client waits past the timeout, as for a poll.
+        }
         permit.close();
       }
       permit = null;

@@ -5,6 +5,7 @@ import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.cache.RequestCoalescer;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.routing.EndpointSelector;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,18 +16,14 @@ final class ProxyControls {
   /** A waiting request holds no thread here, so only its deadline should bound the queue. */
   private static final int MAX_WAITING_COUNT = 10_000;
 
-  /** A lower share than the default bounds the requests that enter a locked table. */
-  private static final double HEALTHY_TIMEOUT_SHARE = 0.65;
+  /** Most incidents end within this time, and the waiting requests are then answered. */
+  private static final Duration LONG_QUEUE_DURATION = Duration.ofSeconds(15);
 
   private static final int MAX_COALESCED_COUNT = 100_000;
 
   final ProxySettings settings;
   final ProxyMetrics metrics = new ProxyMetrics();
-  final WorkerGate gate =
-      WorkerGate.builder()
-          .maxWaitingCount(MAX_WAITING_COUNT)
-          .healthyTimeoutShare(HEALTHY_TIMEOUT_SHARE)
-          .build();
+  final WorkerGate gate;
   final RetryBudget retryBudget = new RetryBudget(RETRY_RATIO);
   final RequestCoalescer<CoalescedRead.Key, Optional<CoalescedRead.SharedResponse>> coalescer =
       new RequestCoalescer<>(MAX_COALESCED_COUNT);
@@ -38,6 +35,12 @@ final class ProxyControls {
   ProxyControls(ProxySettings settings, List<Upstream> upstreams) {
     this.settings = settings;
     this.upstreams = upstreams;
+    gate =
+        WorkerGate.builder()
+            .maxWaitingCount(MAX_WAITING_COUNT)
+            .healthyTimeoutShare(settings.healthyTimeoutShare())
+            .longQueueDuration(LONG_QUEUE_DURATION)
+            .build();
     contextHeaders = new ContextHeaders(settings.timeout());
     routes = new RouteTable(settings.routes(), metrics::createRoute);
     // Each loop takes the upstreams in turn as the home of a request.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress a port of 0 selects a free one
  * @param tls the server's identity, or null to serve plain HTTP
  * @param timeout the callers' timeout, which is the deadline of a request that states none
+ * @param healthyTimeoutShare the share of the timeout within which a healthy upstream answers
  * @param idleTimeout ends a request on which no byte has moved for this long
  * @param trustsForwardedHeaders whether the clients are proxies whose forwarding headers are kept
  * @param metricsAddress where Prometheus metrics are served, or null
@@ -25,6 +26,7 @@ public record ProxySettings(
     Upstreams upstreams,
     Routes routes,
     Duration timeout,
+    double healthyTimeoutShare,
     Duration idleTimeout,
     Mode mode,
     boolean trustsForwardedHeaders,
@@ -32,6 +34,9 @@ public record ProxySettings(
     int eventLoopCount) {
   /** The timeout of callers whose timeout is unknown. The gate then sizes its queues for 1 s. */
   public static final Duration NO_TIMEOUT = Duration.ofNanos(Deadline.NEVER);
+
+  /** The upstreams may retry or keep abandoned work, so what enters a stall must be bounded. */
+  public static final double DEFAULT_HEALTHY_TIMEOUT_SHARE = 0.67;
 
   public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(5);
 

@@ -148,6 +148,7 @@ final class ProxyFixture implements AfterEachCallback {
                     options.longPoll,
                     options.coalesced),
                 options.timeout,
+                ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
                 options.idleTimeout,
                 Mode.ENFORCE,
                 options.trustsForwardedHeaders,

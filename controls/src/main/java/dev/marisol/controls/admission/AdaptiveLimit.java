@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 final class AdaptiveLimit implements LimitEstimator {
   /** Random arrivals cause a smaller excess of running requests. */
-  private static final int MIN_EXCESS_COUNT = 8;
+  static final int MIN_EXCESS_COUNT = 8;
 
   /** The probes of all failing routes together, unless their usual concurrency allows more. */
   private static final int PROBE_COUNT = 4;
@@ -36,8 +36,8 @@ final class AdaptiveLimit implements LimitEstimator {
 
   private static final int RECENT_COUNT = 512;
   private static final long MIN_UPDATE_NANOS = 2_000_000;
-  private static final long MAX_IDLE_UPDATE_NANOS = 100_000_000;
-  private static final int UPDATES_PER_BASELINE = 16;
+  private static final long MAX_UPDATE_NANOS = 250_000_000;
+  private static final int UPDATES_PER_LATENCY = 16;
 
   /** An update visits every running request and route, so its interval grows by this for each. */
   private static final long UPDATE_NANOS_PER_VISIT = 2_000;
@@ -62,6 +62,7 @@ final class AdaptiveLimit implements LimitEstimator {
 
   private int failingRouteCount;
   private long updateNanos;
+  private long minIntervalNanos = MIN_UPDATE_NANOS;
   private long updateIntervalNanos = MIN_UPDATE_NANOS;
 
   /** {@code routes} is a live view of the gate's routes. */
@@ -124,9 +125,12 @@ final class AdaptiveLimit implements LimitEstimator {
     if (trial == null) {
       return timeoutNanos;
     }
+    // The latency may still be rising. A service that declares its healthy latency expects that.
     double reservedNanos =
         Math.min(
-            Math.max((route.healthyShare < 1 ? 1 : 0.5) * timeoutNanos, trial.getMaxLatencyNanos()),
+            Math.max(
+                (route.healthyShare.isPresent() ? 0.7 : 0.5) * timeoutNanos,
+                trial.getMaxLatencyNanos()),
             route.getHealthyShare() * timeoutNanos);
     return Math.max(reservedNanos, 2 * route.baselineNanos);
   }
@@ -135,6 +139,7 @@ final class AdaptiveLimit implements LimitEstimator {
   public void recordStart(Sample sample) {
     RouteLoad route = sample.route;
     setCounted(sample, true);
+    shortenUpdateInterval(route.baselineNanos);
     running.add(sample);
     recent[recentIndex] = sample;
     recentIndex = (recentIndex + 1) % RECENT_COUNT;
@@ -161,6 +166,14 @@ final class AdaptiveLimit implements LimitEstimator {
     }
     if (isFailure) {
       route.breaker.recordFailure(sample);
+    } else if (sample.isOverdue
+        && sample.mayBeLongPoll
+        && outcome == Outcome.SUCCESS
+        && route.breaker.recordLongPoll(nowNanos)) {
+      route.setBaseline(Math.max(route.baselineNanos, (double) sample.activeNanos));
+      if (route.group != null) {
+        route.group.setMember(route, false);
+      }
     }
   }
 
@@ -201,7 +214,7 @@ final class AdaptiveLimit implements LimitEstimator {
     updateNanos = nowNanos;
     measureRequests();
     for (RouteGroup group : List.copyOf(groups)) {
-      if (!isAlwaysLimited) {
+      if (!isAlwaysLimited && !group.routes.isEmpty()) {
         group.selectRoutes(routes, group.getTrial() != null, nowNanos);
       }
       boolean wasInTrial = group.getTrial() != null;
@@ -209,35 +222,35 @@ final class AdaptiveLimit implements LimitEstimator {
         endGroup(group, wasInTrial);
       }
     }
-    double excessCount = 0;
-    double foregroundExcessCount = 0;
-    double knownLoad = 0;
-    double usualCount = 0;
-    for (RouteLoad route : routes) {
-      updateBreaker(route);
-      foregroundExcessCount += route.isBackground ? 0 : route.getExcessCount();
-      if (route.group == null && !route.breaker.isOpen()) {
-        excessCount += route.getExcessCount();
-        usualCount += route.usualConcurrency;
-        knownLoad +=
-            route.knownLimit == 0
-                ? 0
-                : route.countedCount / (1.25 * route.knownLimit + MIN_EXCESS_COUNT);
-      }
-      route.advanceTime(elapsedNanos, nowNanos);
-    }
-    isForegroundDelayed = foregroundExcessCount > MIN_EXCESS_COUNT;
-    if (!isAlwaysLimited
-        && (excessCount
-                > (usualCount == 0
-                    ? MIN_EXCESS_COUNT
-                    : Math.min(MIN_EXCESS_COUNT, 3 + 2 * Math.sqrt(usualCount)))
-            || knownLoad > 1)) {
+    routes.forEach(this::updateBreaker);
+    boolean isTrialDue = findDelays();
+    routes.forEach(route -> route.advanceTime(elapsedNanos, nowNanos));
+    if (isTrialDue && !isAlwaysLimited) {
       RouteGroup group = new RouteGroup(bounds, bounds.max(), nowNanos);
       group.selectRoutes(routes, /* isInTrial= */ true, nowNanos);
       group.beginTrial(listRecentSamples(), nowNanos);
       groups.add(group);
     }
+  }
+
+  /** Updates {@link #isForegroundDelayed}, and returns whether the unlimited routes are delayed. */
+  private boolean findDelays() {
+    double excessCount = 0;
+    double foregroundExcessCount = 0;
+    double knownLimitShare = 0;
+    double usualCount = 0;
+    for (RouteLoad route : routes) {
+      foregroundExcessCount += route.isBackground ? 0 : route.getExcessCount();
+      if (route.group == null && !route.breaker.isOpen()) {
+        excessCount += route.getExcessCount();
+        usualCount += route.usualConcurrency;
+        knownLimitShare += route.getKnownLimitShare();
+      }
+    }
+    isForegroundDelayed = foregroundExcessCount > MIN_EXCESS_COUNT;
+    // At a known low concurrency, random arrivals cause less: two standard deviations.
+    double randomCount = usualCount == 0 ? MIN_EXCESS_COUNT : 3 + 2 * Math.sqrt(usualCount);
+    return excessCount > Math.min(MIN_EXCESS_COUNT, randomCount) || knownLimitShare > 1;
   }
 
   private void endGroup(RouteGroup group, boolean wasInTrial) {
@@ -252,18 +265,16 @@ final class AdaptiveLimit implements LimitEstimator {
 
   /** Updates the ages, and frees the slots of requests that are paused, hung or long polls. */
   private void measureRequests() {
-    double minBaselineNanos = MAX_IDLE_UPDATE_NANOS * UPDATES_PER_BASELINE;
     for (RouteLoad route : routes) {
       route.totalAgeNanos = 0;
       route.maxAgeNanos = 0;
       route.firstPendingSequence = route.startCount;
-      minBaselineNanos = Math.min(minBaselineNanos, route.baselineNanos);
     }
     running.removeIf(sample -> sample.outcome != Outcome.PENDING);
     for (Sample sample : running) {
       RouteLoad route = sample.route;
       boolean isPaused = sample.measureActiveTime(updateNanos);
-      if (sample.mayBeLongPoll && sample.activeNanos > Sample.MAX_POLL_NANOS) {
+      if (sample.mayBeLongPoll && !sample.isOverdue && sample.activeNanos > Sample.MAX_POLL_NANOS) {
         sample.activeNanos = Sample.MAX_POLL_NANOS;
         recordEnd(sample, Outcome.SUCCESS, updateNanos);
         continue;
@@ -284,10 +295,19 @@ final class AdaptiveLimit implements LimitEstimator {
         route.maxAgeNanos = Math.max(route.maxAgeNanos, sample.activeNanos);
       }
     }
-    updateIntervalNanos =
-        Math.max(
-            MIN_UPDATE_NANOS + UPDATE_NANOS_PER_VISIT * (running.size() + routes.size()),
-            routes.isEmpty() ? 0 : (long) (minBaselineNanos / UPDATES_PER_BASELINE));
+    minIntervalNanos = MIN_UPDATE_NANOS + UPDATE_NANOS_PER_VISIT * (running.size() + routes.size());
+    updateIntervalNanos = Math.max(minIntervalNanos, MAX_UPDATE_NANOS);
+    for (RouteLoad route : routes) {
+      if (route.countedCount > 0) {
+        shortenUpdateInterval(Math.max(route.baselineNanos, route.getMeanAgeNanos() / 4));
+      }
+    }
+  }
+
+  /** Lets updates follow a route whose requests take {@code latencyNanos}. */
+  private void shortenUpdateInterval(double latencyNanos) {
+    long intervalNanos = Math.max(minIntervalNanos, (long) (latencyNanos / UPDATES_PER_LATENCY));
+    updateIntervalNanos = Math.min(updateIntervalNanos, intervalNanos);
   }
 
   /** Without a deadline, only a request of a route that has stopped answering is overdue. */
@@ -303,33 +323,33 @@ final class AdaptiveLimit implements LimitEstimator {
   /** A failing route leaves its group. It resumes under a limit, since the overload may last. */
   private void updateBreaker(RouteLoad route) {
     boolean wasOpen = route.breaker.isOpen();
-    route.breaker.countRequests(route.firstPendingSequence);
+    route.breaker.countRequests(route.firstPendingSequence, updateNanos);
     if (route.breaker.isOpen() == wasOpen) {
       return;
     }
     failingRouteCount += wasOpen ? -1 : 1;
     if (route.group != null) {
       route.group.setMember(route, false);
-    } else if (wasOpen && !isAlwaysLimited) {
+    } else if (wasOpen && !isAlwaysLimited && !route.breaker.isPollRoute()) {
       int limit = getProbeLimit(route, route.timeoutNanos) + 1;
       RouteGroup group =
-          groups.stream().filter(other -> other.getTrial() == null).findFirst().orElse(null);
+          groups.stream()
+              .filter(other -> other.hasJustResumed(updateNanos))
+              .findFirst()
+              .orElse(null);
       if (group == null) {
-        group = new RouteGroup(bounds, limit, updateNanos);
-        group.measureBaselines();
+        group = RouteGroup.createResumed(bounds, limit, updateNanos);
         groups.add(group);
       }
       group.setMember(route, true);
     }
   }
 
-  /** Returns the running requests and the last ones that have ended, in start order. */
+  /** Returns the last requests, including those that have ended, in start order. */
   private List<Sample> listRecentSamples() {
-    List<Sample> last =
-        IntStream.range(0, RECENT_COUNT)
-            .mapToObj(index -> recent[(recentIndex + index) % RECENT_COUNT])
-            .filter(Objects::nonNull)
-            .toList();
-    return last;
+    return IntStream.range(0, RECENT_COUNT)
+        .mapToObj(index -> recent[(recentIndex + index) % RECENT_COUNT])
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

@@ -2,7 +2,6 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.LimitEstimator.Decision;
@@ -30,10 +29,10 @@ final class GateQueue {
   private static final int MAX_ROUTE_COUNT = 256;
 
   /** The rest of {@code maxWaitingCount} is reserved for critical requests. */
-  private static final double ORDINARY_QUEUE_SHARE = 0.8;
+  static final double ORDINARY_QUEUE_SHARE = 0.8;
 
   /** A queue that drains this fast is a burst, and may exceed {@code maxWaitingCount}. */
-  private static final long MAX_BURST_DELAY_NANOS = 50_000_000;
+  static final long MAX_BURST_DELAY_NANOS = 50_000_000;
 
   /** A waiting request must have this many times the mean latency left. */
   private static final double LATENCY_MARGIN = 1.15;
@@ -58,7 +57,7 @@ final class GateQueue {
   private final int maxWaitingCount;
   private final QueueDelayLimit delayLimit;
   private final long defaultTimeoutNanos;
-  private final double healthyShare;
+  private final GateSettings settings;
   private final LimitEstimator estimator;
   private final ServerGuard serverGuard;
   private final ColdStart coldStart = new ColdStart();
@@ -83,16 +82,11 @@ final class GateQueue {
   private int waitingCount;
   private boolean isUpdateScheduled;
 
-  GateQueue(
-      ConcurrencyLimit bounds,
-      int maxWaitingCount,
-      QueueDelayLimit delayLimit,
-      double healthyShare,
-      Scheduler scheduler) {
-    this.healthyShare = healthyShare;
-    this.bounds = bounds;
-    this.maxWaitingCount = maxWaitingCount;
-    this.delayLimit = delayLimit;
+  GateQueue(GateSettings settings, Scheduler scheduler) {
+    this.settings = settings;
+    this.bounds = settings.bounds();
+    this.maxWaitingCount = settings.maxWaitingCount();
+    this.delayLimit = settings.delayLimit();
     this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.scheduler = scheduler;
     long nowNanos = scheduler.nanoTime();
@@ -146,27 +140,11 @@ final class GateQueue {
       long nowNanos = scheduler.nanoTime();
       updateQueue(nowNanos);
       RouteQueue route = findRoute(request, nowNanos);
-      RequestContext context = request.context();
-      double waitNanos = route.shedEstimate.predictWaitNanos(request, nowNanos);
-      if (context.deadline().getRemainingNanos() <= -request.serverQueueNanos()) {
-        shedCounts.merge(ShedReason.DEADLINE_EXPIRED, 1L, Long::sum);
-      } else if (waitNanos
-          > Math.max(
-              (double) MAX_BURST_DELAY_NANOS,
-              ORDINARY_QUEUE_SHARE * maxWaitingCount * route.shedEstimate.getIntervalNanos())) {
-        route.budget.recordShed(nowNanos);
-        shedCounts.merge(ShedReason.QUEUE_FULL, 1L, Long::sum);
-      } else if (route.budget.tryAdmit(
-          waitNanos,
-          route.shedEstimate.getIntervalNanos(),
-          route.latencyNanos,
-          context.priority(),
-          request.getDeadlineOnArrival(),
-          nowNanos)) {
-        route.shedEstimate.recordAdmission(request, route, runningCount, bounds.max());
+      ShedReason reason = route.shedEstimate.decideRequest(request, route, runningCount, nowNanos);
+      if (reason == null) {
         admittedCount++;
       } else {
-        shedCounts.merge(ShedReason.QUEUE_DELAY, 1L, Long::sum);
+        shedCounts.merge(reason, 1L, Long::sum);
       }
       GatePermit permit = new GatePermit(this, route, request, null, nowNanos);
       startPermit(permit, nowNanos);
@@ -184,7 +162,7 @@ final class GateQueue {
     return routes.computeIfAbsent(
         routes.size() < MAX_ROUTE_COUNT ? request.partition() : AdmissionRequest.DEFAULT_PARTITION,
         name -> {
-          RouteQueue route = new RouteQueue(delayLimit, healthyShare, nowNanos);
+          RouteQueue route = new RouteQueue(settings, nowNanos);
           loads.add(route.load);
           return route;
         });
@@ -226,7 +204,8 @@ final class GateQueue {
       return null; // Its submitter has been admitted, and may wait for it.
     }
     ShedReason serverReason = serverGuard.findShedReason(permit.request, route, decision, nowNanos);
-    if (serverReason == ShedReason.QUEUE_FULL) {
+    if (serverReason == ShedReason.QUEUE_FULL
+        || (decision == Decision.HOLD && coldStart.isHolding(runningCount, nowNanos))) {
       estimator.recordFullServer(route.load);
     }
     if (serverReason != null || decision != Decision.QUEUE) {
@@ -242,18 +221,24 @@ final class GateQueue {
     if (route.getWaitingCount() == 0 && route.load.runningCount == 0) {
       return null; // The route gets the next free slot, and nothing else would measure it again.
     }
-    if (!route.budget.tryAdmit(
-        waitNanos,
-        route.getStartIntervalNanos(),
-        route.latencyNanos,
-        priority,
-        deadline,
-        nowNanos)) {
-      return ShedReason.QUEUE_DELAY;
-    }
-    return waitNanos + LATENCY_MARGIN * route.latencyNanos > deadline.getRemainingNanos()
-        ? ShedReason.DEADLINE_UNREACHABLE
-        : null;
+    ShedReason reason =
+        !route.budget.tryAdmit(
+                waitNanos,
+                route.getStartIntervalNanos(),
+                route.latencyNanos,
+                priority,
+                deadline,
+                nowNanos)
+            ? ShedReason.QUEUE_DELAY
+            : waitNanos + LATENCY_MARGIN * route.latencyNanos > deadline.getRemainingNanos()
+                ? ShedReason.DEADLINE_UNREACHABLE
+                : null;
+    return mayWaitUntilDeadline(permit, nowNanos) ? null : reason;
+  }
+
+  private boolean mayWaitUntilDeadline(GatePermit permit, long nowNanos) {
+    return permit.route.budget.getOverloadNanos(nowNanos) < settings.longQueueNanos()
+        && permit.rank != Priority.BACKGROUND.level();
   }
 
   private Permit recordShed(ShedReason reason) {
@@ -528,29 +513,37 @@ final class GateQueue {
   private void shedHopelessWaiters(RouteQueue route, long nowNanos) {
     while (route.getWaitingCount() > 0) {
       GatePermit lowest = route.getLowestWaiter();
-      RequestContext context = lowest.getContext();
-      long waitNanos = nowNanos - lowest.arrivalNanos;
-      double neededNanos =
-          Math.max(
-              Math.min(LATENCY_MARGIN * route.latencyNanos, 4.0 * waitNanos),
-              (double) route.load.getStallNanos(nowNanos));
-      ShedReason reason =
-          context.deadline().getRemainingNanos() < neededNanos
-              ? ShedReason.DEADLINE_UNREACHABLE
-              : lowest.rank < lastRank
-                      && waitNanos
-                          > delayLimit.getMaxWaitNanos(context.priority(), context.deadline())
-                  ? ShedReason.QUEUE_DELAY
-                  : waitingCount > maxWaitingCount
-                          && route.getWaitingCount() * route.getStartIntervalNanos()
-                              > 2 * MAX_BURST_DELAY_NANOS
-                      ? ShedReason.QUEUE_FULL
-                      : null;
+      ShedReason reason = findWaiterShedReason(lowest, nowNanos);
       if (reason == null || lowest.submitter != null || !isProven(lowest)) {
         return;
       }
       shedWaiter(lowest, reason);
     }
+  }
+
+  private @Nullable ShedReason findWaiterShedReason(GatePermit permit, long nowNanos) {
+    RouteQueue route = permit.route;
+    Deadline deadline = permit.getContext().deadline();
+    long waitNanos = nowNanos - permit.arrivalNanos;
+    if (mayWaitUntilDeadline(permit, nowNanos)) {
+      // The mean latency may still include a stall that has ended.
+      double neededNanos =
+          2 * Math.min(route.latencyNanos, 2 * route.load.baselineNanos) + waitNanos / 16.0;
+      return deadline.getRemainingNanos() < neededNanos ? ShedReason.DEADLINE_UNREACHABLE : null;
+    }
+    double neededNanos = Math.min(LATENCY_MARGIN * route.latencyNanos, 4.0 * waitNanos);
+    if (deadline.getRemainingNanos()
+        < Math.max(neededNanos, (double) route.load.getStallNanos(nowNanos))) {
+      return ShedReason.DEADLINE_UNREACHABLE;
+    }
+    if (permit.rank < lastRank
+        && waitNanos > delayLimit.getMaxWaitNanos(permit.getContext().priority(), deadline)) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    return waitingCount > maxWaitingCount
+            && route.getWaitingCount() * route.getStartIntervalNanos() > 2 * MAX_BURST_DELAY_NANOS
+        ? ShedReason.QUEUE_FULL
+        : null;
   }
 
   private boolean isProven(GatePermit permit) {
@@ -570,7 +563,7 @@ final class GateQueue {
     }
     return first.route.load.runningCount != second.route.load.runningCount
         ? first.route.load.runningCount < second.route.load.runningCount
-        : first.arrivalNanos - second.arrivalNanos < 0;
+        : first.route.load.lastStartNanos - second.route.load.lastStartNanos < 0;
   }
 
   /** Returns whether {@code permit} may take one slot before {@code other}, whatever its rank. */

@@ -44,7 +44,7 @@ interface LimitEstimator {
   /** Frees the slot of a running request or takes it back, until the next update. */
   default void setCounted(Sample sample, boolean isCounted) {}
 
-  /** Records that a request was shed because {@code route} holds the server's threads. */
+  /** Records that {@code route} has filled the server, so that a limit on trial must hold. */
   default void recordFullServer(RouteLoad route) {}
 
   /** Re-evaluates the limit: on every arrival and release, and periodically while requests wait. */

@@ -41,6 +41,10 @@ final class LimitTracker {
   private static final int MIN_ROUND_COUNT = 12;
   private static final int MAX_ROUND_COUNT = 256;
   private static final long MIN_ROUND_NANOS = 50_000_000;
+  private static final long MAX_ROUND_NANOS = 2_000_000_000;
+
+  /** A service that ends requests more often can afford a measurement of twice the length. */
+  private static final long FAST_INTERVAL_NANOS = 10_000_000;
 
   /**
    * A round also lasts until its ended requests have this many times the active time of the running
@@ -73,7 +77,12 @@ final class LimitTracker {
   private double meanRunningNanos;
 
   private boolean wasSaturated = true;
+
+  /** Whether the last round showed no queue. After two such rounds the limit grows faster. */
   private boolean wasUnqueued;
+
+  private boolean hasSeenQueue;
+  private boolean isRoundDiscarded;
 
   LimitTracker(double limit, ConcurrencyLimit bounds, double peakLimit, double peakCostRatio) {
     this.bounds = bounds;
@@ -88,13 +97,20 @@ final class LimitTracker {
     peakLimit = 0;
   }
 
-  /** Forgets the cost at the higher limit, which applied to another set of routes. */
-  void forgetPeakCost() {
+  /** Ignores the last and the next round, since the limit now applies to another set of routes. */
+  void discardRounds() {
     peakCostRatio = Double.POSITIVE_INFINITY;
+    isRoundDiscarded = true;
   }
 
+  /** Rounds down by up to 0.75, since a slow service is late with one request too many. */
   int getLimit() {
     return (int) (limit + 0.25);
+  }
+
+  /** Returns whether a round at the limit has had a queue inside the service. */
+  boolean hasSeenQueue() {
+    return hasSeenQueue;
   }
 
   /** Returns whether requests met the limit in over a third of the last round. */
@@ -128,8 +144,11 @@ final class LimitTracker {
     double headroom = computeHeadroom(routes);
     boolean hasFallen =
         limit <= MEASUREMENT_SHARE * peakLimit
-            && computeCostRatio(routes, true) > TOLERANCE * headroom;
-    if (wasSaturated && (isMeasuring || hasFallen)) {
+            && computeCostRatio(routes, /* includesCheapRoutes= */ true) > TOLERANCE * headroom;
+    if (isRoundDiscarded) {
+      isRoundDiscarded = false;
+    } else if (wasSaturated && (isMeasuring || hasFallen)) {
+      hasSeenQueue = true;
       continueMeasurement(routes, costRatio);
     } else if (wasSaturated) {
       adjustLimit(routes, costRatio, headroom);
@@ -150,6 +169,7 @@ final class LimitTracker {
     double target =
         limit * (isUnqueued && wasUnqueued ? Math.min(2, factor * factor) : factor) + headroom - 1;
     wasUnqueued = isUnqueued;
+    hasSeenQueue |= !isUnqueued;
     if (routes.stream().anyMatch(route -> route.isCheap && route.round.count > 0)) {
       double allRatio = Math.max(1, computeCostRatio(routes, /* includesCheapRoutes= */ true));
       target =
@@ -157,25 +177,29 @@ final class LimitTracker {
               target,
               limit * StrictMath.pow(headroom / allRatio, CHEAP_ROUTE_GAIN) + CHEAP_ROUTE_GAIN);
     }
-    for (RouteLoad route : routes) {
-      // The cost is an upper bound of the baseline, apart from its sampling error.
-      Totals round = route.round;
-      double maxCostNanos =
-          round.getCostNanos() + 3 * Math.sqrt(round.squareSum) / Math.max(1, round.count);
-      if (round.count >= MIN_ROUND_COUNT / 2 && 2 * maxCostNanos < route.baselineNanos) {
-        route.setBaseline(maxCostNanos);
-      }
-    }
-    if (TOLERANCE * costRatio < 1) {
-      routes.forEach(route -> route.setBaseline(TOLERANCE * costRatio * route.baselineNanos));
-      roundsToMeasurement = 0;
-    }
+    lowerBaselines(routes, costRatio);
     if (target < MEASUREMENT_SHARE * limit
         || (--roundsToMeasurement <= 0 && target < TOLERANCE * limit)) {
       lowerForMeasurement(computeCostRatio(routes, /* includesCheapRoutes= */ false));
     } else {
       // Going only halfway, on a logarithmic scale, damps the noise of one round.
       limit = isUnqueued ? target : Math.sqrt(limit * target);
+    }
+  }
+
+  /** The cost is an upper bound of the baseline, apart from its sampling error. */
+  private void lowerBaselines(List<RouteLoad> routes, double costRatio) {
+    for (RouteLoad route : routes) {
+      Totals round = route.round;
+      double maxCostNanos =
+          round.getCostNanos() + 3 * Math.sqrt(round.squareSum) / Math.max(1, round.count);
+      if (round.count >= MIN_ROUND_COUNT / 2 && 2 * maxCostNanos < route.baselineNanos) {
+        route.setBaseline(maxCostNanos);
+      } else if (TOLERANCE * costRatio < 1) {
+        double costNanos = Math.max(round.getCostNanos(), costRatio * route.baselineNanos);
+        route.setBaseline(Math.min(route.baselineNanos, TOLERANCE * costNanos));
+        roundsToMeasurement = 0;
+      }
     }
   }
 
@@ -190,17 +214,25 @@ final class LimitTracker {
     // By Little's law, the concurrency that the throughput at the higher limit needs at this cost.
     double usefulCount = peakLimit * Math.min(1, costRatio / peakCostRatio);
     boolean agreesWithBaseline = costRatio < TOLERANCE && TOLERANCE * costRatio > 1;
-    boolean mayHaveQueue = usefulCount < TOLERANCE * limit && getLimit() > bounds.min();
+    // In a queue the cost falls as the limit does. A higher baseline needs clearer evidence of
+    // none.
+    double minFallRatio = StrictMath.pow(limit / peakLimit, costRatio > TOLERANCE ? 0.3 : 0.55);
+    boolean mayHaveQueue = costRatio < minFallRatio * peakCostRatio && getLimit() > bounds.min();
     boolean isVerified = isBaselineVerified || routes.stream().allMatch(route -> route.isSteady);
     if (!(agreesWithBaseline && isVerified) && peakLimit > 0 && mayHaveQueue) {
       lowerForMeasurement(costRatio);
       return;
     }
     for (RouteLoad route : routes) {
-      // The change of all routes counts as further samples, for a route that had few or none.
+      // The change of all routes counts as further samples, for a route that had few or noisy ones.
+      Totals round = route.round;
+      double weight =
+          round.count < 2
+              ? 2
+              : Math.min(2, round.getTypicalNanos() / Math.max(1, round.getMeanNanos()) - 0.9);
       double costNanos =
-          (route.round.activeNanos + 2 * costRatio * route.baselineNanos)
-              / (route.round.successCount + 2);
+          (round.activeNanos + weight * costRatio * route.baselineNanos)
+              / (round.successCount + weight);
       if (route.baselineNanos > 0) {
         route.setBaseline(
             agreesWithBaseline && !route.isCheap
@@ -243,6 +275,7 @@ final class LimitTracker {
   private boolean isRoundComplete(List<RouteLoad> routes, long roundNanos) {
     double endedNanos = 0;
     double variance = 0;
+    double squareSum = 0;
     double runningNanos = 0;
     int count = 0;
     for (RouteLoad route : routes) {
@@ -250,16 +283,24 @@ final class LimitTracker {
       endedNanos += round.activeNanos;
       variance +=
           round.squareSum - (round.count > 1 ? round.activeNanos * round.getMeanNanos() : 0);
+      squareSum += round.squareSum;
       runningNanos += route.totalAgeNanos;
       count += route.isCheap ? 0 : round.count;
+      // A route whose requests have outlasted the round would be missing from its cost.
+      if (!route.isCheap
+          && route.countedCount > 0
+          && roundNanos < Math.min(2 * route.baselineNanos, MAX_ROUND_NANOS)) {
+        return false;
+      }
     }
     meanRunningNanos += (runningNanos - meanRunningNanos) / updateCount;
-    int lengthFactor = isMeasuring && count * 10_000_000L > roundNanos ? 2 : 1;
+    int lengthFactor = isMeasuring && count * FAST_INTERVAL_NANOS > roundNanos ? 2 : 1;
     return roundNanos >= MIN_ROUND_NANOS
         && count >= MIN_ROUND_COUNT
-        && (roundNanos > 2e9
+        && (roundNanos > MAX_ROUND_NANOS
             || count >= lengthFactor * MAX_ROUND_COUNT
-            || lengthFactor * variance < MAX_ERROR * MAX_ERROR * endedNanos * endedNanos)
+            || (lengthFactor * variance < MAX_ERROR * MAX_ERROR * endedNanos * endedNanos
+                && endedNanos * endedNanos > MIN_ROUND_COUNT / 2.0 * squareSum))
         && endedNanos >= MIN_ROUND_TURNOVER * Math.max(runningNanos, meanRunningNanos);
   }
 

@@ -30,48 +30,67 @@ final class LimitTrial {
   /** Halving an internal queue halves the latency. A fall by less than this ratio is not that. */
   private static final double MIN_FALL_RATIO = 1.25;
 
+  /** As a log likelihood ratio. A rise before the trial is evidence too, so its fall needs less. */
   private static final double MIN_EVIDENCE = 11;
 
-  /** A rise before the trial is evidence too, so its fall needs less. */
   private static final double MIN_EVIDENCE_AFTER_RISE = 7;
+
+  /** A queue that is worth a limit makes some route this many times slower than its baseline. */
+  private static final double MIN_DELAY_RATIO = 1.5;
+
+  /** The delayed requests have ended the experiment once this many times its limit run. */
+  private static final double OVERFLOW_RATIO = 1.5;
+
+  /**
+   * A healthy latency is at most this multiple of the measured one: before and after it is known.
+   */
+  private static final double UNKNOWN_LATENCY_MARGIN = 2.5;
+
+  private static final double KNOWN_LATENCY_MARGIN = 1.3;
+
+  /** The first requests of a delay, which show the latency with little of the queue. */
+  private static final int FIRST_COUNT = 8;
 
   private static final int MIN_GROUP_SIZE = 16;
   private static final int MAX_GROUP_SIZE = 384;
 
-  /** The limit falls toward this while latency is over three times that of the first requests. */
-  private static final int DEEP_QUEUE_LIMIT = 8;
-
-  private static final int DEEP_QUEUE_RATIO = 4;
-
-  /** In latencies. It is four times that while latency seems to have fallen. */
+  /** In latencies. It is three times that while latency seems to have fallen. */
   private static final int MAX_DURATION = 4;
 
   private static final int EVALUATIONS_PER_LATENCY = 16;
 
+  /** Requests enter a stall until it is seen, so that cheaper check runs more often. */
+  private static final int STALL_CHECKS_PER_LATENCY = 64;
+
+  /** An evaluation takes about a tenth of this for each sample, under the gate's lock. */
+  private static final long EVALUATION_NANOS_PER_SAMPLE = 10_000;
+
   final long startNanos;
   private final int initialCount;
+  private final int firstLimit;
   private int limit;
 
-  /** The requests that started last before the trial, including those that have ended. */
+  /** The last requests that started at the high concurrency, including those that have ended. */
   private List<Sample> before;
-
-  /** Whether delayed requests have raised the concurrency again. */
-  private boolean hasOverflowed;
-
-  private int firstLimit;
 
   private final List<Sample> withinLimit = new ArrayList<>();
 
-  /** Every {@link #stride}th other request since the delay began, in start order. */
+  /** Every {@link #stride}th request over the limit since the delay began, in start order. */
   private List<Sample> series;
 
   private int stride = 1;
   private long startCount;
   private long evaluationNanos;
+  private long stallCheckNanos;
+
+  /** The typical latency at the high concurrency, or a lower bound while those requests run. */
   private double latencyNanos;
 
-  /** The share of the slow requests that started first and still run. */
+  /** The share of the first slow requests that still run. */
   private double pendingShare = 1;
+
+  /** Whether delayed requests have raised the concurrency again. */
+  private boolean hasOverflowed;
 
   private boolean isRising;
   private boolean isStalled;
@@ -82,11 +101,16 @@ final class LimitTrial {
     this.firstLimit = limit;
     this.initialCount = runningCount;
     this.series = new ArrayList<>(recent);
-    int beforeCount = Math.max(MIN_GROUP_SIZE, recent.size() / 2);
-    this.before = recent.subList(Math.max(0, recent.size() - beforeCount), recent.size());
+    this.before = copyLastSamples(recent.size() / 2);
     this.startNanos = nowNanos;
     this.evaluationNanos = nowNanos;
+    this.stallCheckNanos = nowNanos;
     this.latencyNanos = Totals.sumSamples(recent).getTypicalNanos();
+  }
+
+  private List<Sample> copyLastSamples(int count) {
+    int firstIndex = Math.max(0, series.size() - Math.max(MIN_GROUP_SIZE, count));
+    return List.copyOf(series.subList(firstIndex, series.size()));
   }
 
   int getLimit() {
@@ -100,7 +124,8 @@ final class LimitTrial {
 
   /** Returns a latency that a healthy service is unlikely to exceed. */
   double getMaxLatencyNanos() {
-    return (1.3 + 1.2 * pendingShare) * latencyNanos;
+    return (pendingShare * UNKNOWN_LATENCY_MARGIN + (1 - pendingShare) * KNOWN_LATENCY_MARGIN)
+        * latencyNanos;
   }
 
   /** Returns what happens to a request over the limit. */
@@ -110,7 +135,7 @@ final class LimitTrial {
 
   /** Enforces the limit, and lowers it to a quarter of the initial concurrency. */
   void enforceLimit() {
-    limit = Math.min(limit, Math.max(DEEP_QUEUE_LIMIT, initialCount / 4));
+    limit = Math.min(limit, Math.max(FIRST_COUNT, initialCount / 4));
     isRising = true;
   }
 
@@ -121,20 +146,14 @@ final class LimitTrial {
         // Only groups that follow each other closely are comparable.
         hasOverflowed = false;
         withinLimit.clear();
-        before =
-            List.copyOf(
-                series.subList(
-                    Math.max(0, series.size() - Math.max(MIN_GROUP_SIZE, before.size())),
-                    series.size()));
+        before = copyLastSamples(before.size());
       }
       if (withinLimit.size() < MAX_GROUP_SIZE && !(isDraining() && sample.route.isCheap)) {
         withinLimit.add(sample);
       }
       return;
     }
-    if (!sample.route.isCheap && 2 * runningCount >= 3 * firstLimit + 2) {
-      hasOverflowed = true;
-    }
+    hasOverflowed |= !sample.route.isCheap && runningCount >= OVERFLOW_RATIO * firstLimit + 1;
     if (startCount++ % stride == 0) {
       series.add(sample);
       if (series.size() >= 2 * MAX_GROUP_SIZE) {
@@ -149,64 +168,69 @@ final class LimitTrial {
   }
 
   Verdict findVerdict(RouteGroup group, long nowNanos) {
+    if (nowNanos - stallCheckNanos < latencyNanos / STALL_CHECKS_PER_LATENCY) {
+      return Verdict.UNDECIDED;
+    }
+    stallCheckNanos = nowNanos;
     List<Sample> all = selectMembers(series, group);
-    RiseDetector detector = new RiseDetector(all, nowNanos);
-    isStalled = detector.isStalled();
-    if (nowNanos - evaluationNanos < latencyNanos / EVALUATIONS_PER_LATENCY) {
+    isStalled = new RiseDetector(all, nowNanos).isStalled();
+    // A stall that has made requests overdue was no healthy slowdown, even once it has drained.
+    isRising |= isStalled && all.stream().anyMatch(sample -> sample.isOverdue);
+    long costNanos = EVALUATION_NANOS_PER_SAMPLE * (all.size() + withinLimit.size());
+    if (nowNanos - evaluationNanos
+        < Math.max((double) costNanos, latencyNanos / EVALUATIONS_PER_LATENCY)) {
       return Verdict.UNDECIDED;
     }
     evaluationNanos = nowNanos;
     List<Sample> high = selectMembers(before, group);
     List<Sample> low = selectMembers(withinLimit, group);
-    latencyNanos =
-        Math.max(
-            latencyNanos,
-            Math.max(
-                Totals.sumSamples(high).getTypicalNanos(), Totals.sumSamples(all).getMeanNanos()));
-    List<Sample> slow = all.stream().filter(RiseDetector::isSlow).limit(DEEP_QUEUE_LIMIT).toList();
-    pendingShare =
-        (slow.stream().filter(sample -> sample.outcome == Outcome.PENDING).count() + 1.0)
-            / (slow.size() + 1);
+    measureLatency(all, high);
     isRising = isRising || new RiseDetector(selectMisses(all), nowNanos).isRising(startNanos);
     boolean isEnforced = isRising || isStalled;
     double evidence =
-        new LatencyComparison(MIN_FALL_RATIO, 0, /* isByRoute= */ true)
+        new LatencyComparison(MIN_FALL_RATIO, /* slope= */ 0, /* isByRoute= */ true)
             .computeEvidence(selectMisses(low), selectMisses(high), nowNanos);
     if (evidence > (isEnforced ? MIN_EVIDENCE_AFTER_RISE : MIN_EVIDENCE)) {
       // If the earlier group had no delay, the service has become faster instead.
-      return isEnforced
-              || sumByRoute(high).entrySet().stream()
-                  .anyMatch(
-                      entry -> entry.getValue().getMeanNanos() > 1.5 * entry.getKey().baselineNanos)
-          ? Verdict.OVERLOADED
-          : Verdict.HEALTHY;
+      return isEnforced || hasDelayedRoute(high) ? Verdict.OVERLOADED : Verdict.HEALTHY;
     }
     if (isEnforced && (hasOverflowed || low.isEmpty())) {
-      // The service's queue must drain first.
+      // The service's queue must drain first. A deep one drains to twice the first latency.
       double firstNanos =
-          Totals.sumSamples(all.subList(0, Math.min(all.size(), DEEP_QUEUE_LIMIT)))
-              .getTypicalNanos();
+          Totals.sumSamples(all.stream().limit(FIRST_COUNT).toList()).getTypicalNanos();
       limit =
           (int)
-              Math.min(
-                  limit,
-                  Math.max(
-                      DEEP_QUEUE_LIMIT,
-                      DEEP_QUEUE_RATIO * firstNanos / latencyNanos * initialCount / 2));
-      return group.getCount() == 0 ? Verdict.HEALTHY : Verdict.UNDECIDED;
+              Math.min(limit, Math.max(FIRST_COUNT, 2 * initialCount * firstNanos / latencyNanos));
+      boolean isOver =
+          group.getCount() == 0 || nowNanos - startNanos > 3 * MAX_DURATION * latencyNanos;
+      return isOver ? Verdict.HEALTHY : Verdict.UNDECIDED;
     }
     List<Sample> settled = selectSettled(low);
     boolean hasFallen = isSlower(high, settled);
-    if (settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size()) && !hasFallen) {
-      return Verdict.HEALTHY;
-    }
     if (hasFallen && settled.size() >= high.size() && limit == firstLimit && limit >= 6) {
       limit = 2 * limit / 3; // A larger difference needs fewer requests to show.
     }
     long elapsedNanos = nowNanos - (isEnforced ? low.get(0).startNanos : startNanos);
-    return elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos
+    boolean hasEnoughRequests =
+        !hasFallen && settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size());
+    return hasEnoughRequests || elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos
         ? Verdict.HEALTHY
         : Verdict.UNDECIDED;
+  }
+
+  private void measureLatency(List<Sample> all, List<Sample> high) {
+    latencyNanos = Math.max(latencyNanos, Totals.sumSamples(high).getTypicalNanos());
+    latencyNanos = Math.max(latencyNanos, Totals.sumSamples(all).getMeanNanos());
+    List<Sample> slow = all.stream().filter(RiseDetector::isSlow).limit(FIRST_COUNT).toList();
+    long pendingCount = slow.stream().filter(sample -> sample.outcome == Outcome.PENDING).count();
+    pendingShare = (pendingCount + 1.0) / (slow.size() + 1);
+  }
+
+  private static boolean hasDelayedRoute(List<Sample> samples) {
+    return sumByRoute(samples).entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().getMeanNanos() > MIN_DELAY_RATIO * entry.getKey().baselineNanos);
   }
 
   /** Leaves out cache hits, which are equally fast at any concurrency. */
@@ -232,24 +256,17 @@ final class LimitTrial {
 
   /** Returns the tracker that continues after the verdict {@code OVERLOADED}. */
   LimitTracker createTracker(RouteGroup group, ConcurrencyLimit bounds) {
-    double usefulCount =
-        group.routes.stream()
-            .filter(route -> !route.isCheap)
-            .mapToDouble(route -> route.usualConcurrency)
-            .sum();
+    double activeNanos = 0;
+    double baselineNanos = 1;
+    for (Sample sample : selectMembers(before, group)) {
+      activeNanos += sample.route.isCheap ? 0 : sample.activeNanos;
+      baselineNanos += sample.route.isCheap ? 0 : sample.route.baselineNanos;
+    }
+    // A brief queue must not leave a limit that is too low for the usual load.
+    double usualLimit =
+        Math.min(0.75 * initialCount, 1.3 * group.sumCostlyRoutes(route -> route.usualConcurrency));
     return new LimitTracker(
-        Math.max(limit, Math.min(0.75 * initialCount, 1.3 * usefulCount)),
-        bounds,
-        initialCount,
-        computeBaselineRatio(
-            selectMembers(before, group).stream()
-                .filter(sample -> !sample.route.isCheap)
-                .toList()));
-  }
-
-  private static double computeBaselineRatio(List<Sample> samples) {
-    return Totals.sumSamples(samples).activeNanos
-        / Math.max(1, samples.stream().mapToDouble(sample -> sample.route.baselineNanos).sum());
+        Math.max(limit, usualLimit), bounds, initialCount, activeNanos / baselineNanos);
   }
 
   /** Returns the routes that have enough requests to show that they did not share the fall. */

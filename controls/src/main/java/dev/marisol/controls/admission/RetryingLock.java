@@ -14,6 +14,9 @@ import java.util.function.Supplier;
 final class RetryingLock {
   private static final long RETRY_MILLIS = 5;
 
+  /** The lock is held for about 100 ns, and parking a thread costs several microseconds. */
+  private static final int MAX_SPIN_COUNT = 128;
+
   private final ReentrantLock lock = new ReentrantLock();
 
   /** Runs {@code action} under the lock. An interrupt stays pending, as with a monitor. */
@@ -33,6 +36,10 @@ final class RetryingLock {
   void lock() {
     boolean isInterrupted = false;
     boolean isAcquired = lock.tryLock();
+    for (int spinCount = 0; !isAcquired && spinCount < MAX_SPIN_COUNT; spinCount++) {
+      Thread.onSpinWait();
+      isAcquired = !lock.isLocked() && lock.tryLock();
+    }
     while (!isAcquired) {
       try {
         isAcquired = lock.tryLock(RETRY_MILLIS, TimeUnit.MILLISECONDS);

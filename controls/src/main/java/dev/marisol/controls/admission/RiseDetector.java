@@ -25,6 +25,7 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
   private static final double HARMLESS_SLOPE = 0.1;
 
   private static final int MIN_GROUP_SIZE = 6;
+  private static final int MAX_SPAN_LATENCIES = 3;
 
   /** Up to half of the requests of a healthy service with a tight timeout are overdue. */
   private static final int MIN_OVERDUE_COUNT = 16;
@@ -46,6 +47,7 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
       boolean isPending = sample.outcome == Outcome.PENDING;
       double healthyNanos = sample.route.getHealthyShare() * sample.timeoutNanos;
       if (sample.hasDeadline
+          && sample.route.breaker.hasMetTimeout()
           && healthyNanos < Math.min(ageNanos, sample.timeoutNanos)
           && isSlow(sample)) {
         boolean isMissed = sample.activeNanos > healthyNanos && (isPending || !sample.isUseful());
@@ -66,8 +68,7 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
   boolean isRising(long trialStartNanos) {
     double baselineNanos = samples.isEmpty() ? 0 : samples.get(0).route.baselineNanos;
     // Similar routes are also compared with each other. Their order is random unless they come in
-    // bursts,
-    // or have waited in the gate.
+    // bursts, or have waited in the gate.
     List<Sample> mixed =
         IntStream.range(1, samples.size())
             .filter(index -> samples.get(index).route != samples.get(index - 1).route)
@@ -125,11 +126,14 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
   private double computeRiseEvidence(List<Sample> samples, int index, int size, boolean isByRoute) {
     List<Sample> earlier = samples.subList(index, index + size);
     List<Sample> later = samples.subList(index + size, Math.min(samples.size(), index + 4 * size));
+    // Two steps that are many latencies apart are two slowdowns.
+    double meanNanos = Totals.sumSamples(earlier).getMeanNanos();
+    if (later.get(0).startNanos - earlier.get(0).startNanos > MAX_SPAN_LATENCIES * meanNanos) {
+      return 0;
+    }
     Sample middle = earlier.get(size / 2);
     boolean isHoldHarmless =
-        middle.isOverdue
-            || (middle.hasDeadline
-                && 3 * Totals.sumSamples(earlier).getMeanNanos() < middle.timeoutNanos);
+        middle.isOverdue || (middle.hasDeadline && 3 * meanNanos < middle.timeoutNanos);
     return new LatencyComparison(
             MIN_RISE_RATIO, isHoldHarmless ? HARMLESS_SLOPE : MIN_SLOPE, isByRoute)
         .computeEvidence(earlier, later, nowNanos);

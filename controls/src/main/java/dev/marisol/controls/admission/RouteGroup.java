@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.admission.LimitEstimator.Decision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ final class RouteGroup {
    */
   private static final long OVERLOAD_END_NANOS = 500_000_000;
 
+  /** The baseline of a route with fewer requests may include a queue. */
   private static final int MIN_TYPICAL_COUNT = 16;
+
+  private static final long RESUMPTION_NANOS = 2_000_000_000;
 
   final List<RouteLoad> routes = new ArrayList<>();
   private final ConcurrencyLimit bounds;
@@ -40,14 +44,16 @@ final class RouteGroup {
   /** The mean age of the delayed requests: in a trial the highest so far. */
   private double delayNanos;
 
+  /** That age when the trial began. */
   private double initialDelayNanos;
-
-  /** The baseline of the requests that use most of the capacity. */
-  private double typicalNanos;
 
   /** Whether a request has met the limit since the last update. */
   private boolean isSaturated;
 
+  /** Whether the group had no trial, or one in which the service also did not keep up. */
+  private boolean isTrialSufficient = true;
+
+  private boolean isResumed;
   private long saturationNanos;
   private long overloadStartNanos;
 
@@ -59,9 +65,20 @@ final class RouteGroup {
     this.overloadStartNanos = nowNanos;
   }
 
-  /** Takes the cost at the present limit for the baseline. */
-  void measureBaselines() {
-    tracker.measureBaselines();
+  /** Returns the group in which routes resume after their breakers have closed. */
+  static RouteGroup createResumed(ConcurrencyLimit bounds, int limit, long nowNanos) {
+    RouteGroup group = new RouteGroup(bounds, limit, nowNanos);
+    group.tracker.measureBaselines();
+    group.isResumed = true;
+    return group;
+  }
+
+  /**
+   * Returns whether its routes have just recovered, so that one which recovers now shares their
+   * cause.
+   */
+  boolean hasJustResumed(long nowNanos) {
+    return isResumed && trial == null && nowNanos - overloadStartNanos < RESUMPTION_NANOS;
   }
 
   int getLimit() {
@@ -78,7 +95,14 @@ final class RouteGroup {
 
   /** Returns whether requests over the limit may be shed. */
   boolean isProven() {
-    return trial == null || trial.getDecision() == Decision.QUEUE;
+    return getDecision() == Decision.QUEUE;
+  }
+
+  /** A service that became faster during the trial passes it too, but shows no queue afterwards. */
+  private Decision getDecision() {
+    return trial != null
+        ? trial.getDecision()
+        : isTrialSufficient || tracker.hasSeenQueue() ? Decision.QUEUE : Decision.HOLD;
   }
 
   Decision decideStart(RouteLoad route) {
@@ -86,7 +110,7 @@ final class RouteGroup {
       return Decision.START;
     }
     isSaturated = true;
-    return trial == null ? Decision.QUEUE : trial.getDecision();
+    return getDecision();
   }
 
   void recordStart(Sample sample) {
@@ -120,14 +144,10 @@ final class RouteGroup {
 
   /** Halves the concurrency. {@code samples} holds the gate's recent requests, in start order. */
   void beginTrial(List<Sample> samples, long nowNanos) {
-    // A route that is not delayed itself keeps the slots that its throughput needs.
     markCheapRoutes();
     initialDelayNanos = delayNanos;
-    double usefulCount =
-        routes.stream()
-            .filter(route -> !route.isCheap)
-            .mapToDouble(route -> route.usefulConcurrency)
-            .sum();
+    // A route that is not delayed itself keeps the slots that its throughput needs.
+    double usefulCount = sumCostlyRoutes(route -> route.usefulConcurrency);
     int limit = Math.max(count / 2, (int) Math.min(0.7 * count, usefulCount));
     List<Sample> recent =
         samples.stream()
@@ -145,7 +165,8 @@ final class RouteGroup {
     double totalAgeNanos = 0;
     int delayedCount = 0;
     for (RouteLoad route : candidates) {
-      if (isInTrial ? isAvailable(route) && route.getExcessCount() > 0 : route.group == this) {
+      boolean isDelayed = route.getExcessCount() > 0 || route.getKnownLimitShare() > 1;
+      if (isInTrial ? isAvailable(route) && isDelayed : route.group == this) {
         totalAgeNanos += route.totalAgeNanos;
         delayedCount += route.countedCount;
       }
@@ -166,7 +187,9 @@ final class RouteGroup {
                     || (trial.isDraining()
                         && route.successStartNanos - trial.startNanos > -initialDelayNanos / 2));
         boolean isSlower =
-            !route.isBackground && Math.max(route.baselineNanos, ageNanos) > slowNanos;
+            !route.isBackground
+                && route.getKnownLimitShare() <= 1
+                && Math.max(route.baselineNanos, ageNanos) > slowNanos;
         setMember(route, !isFaster && !isSlower);
       } else if (route.getExcessCount() > 0
           && UNRELATED_RATIO * ageNanos > delayNanos
@@ -174,6 +197,11 @@ final class RouteGroup {
         setMember(route, true);
       }
     }
+  }
+
+  /** Returns the sum of {@code getter} over the routes that are not cheap. */
+  double sumCostlyRoutes(ToDoubleFunction<RouteLoad> getter) {
+    return routes.stream().filter(route -> !route.isCheap).mapToDouble(getter).sum();
   }
 
   private boolean isAvailable(RouteLoad route) {
@@ -196,6 +224,7 @@ final class RouteGroup {
       case UNDECIDED -> {}
       case OVERLOADED -> {
         trial.listUnaffectedRoutes(this).forEach(route -> setMember(route, false));
+        isTrialSufficient = trial.getDecision() != Decision.DELAY;
         tracker = trial.createTracker(this, bounds);
         trial = null;
         saturationNanos = nowNanos;
@@ -210,18 +239,16 @@ final class RouteGroup {
     return true;
   }
 
-  /** A cheap route is far faster than the others, and uses at most a quarter of the capacity. */
-  void markCheapRoutes() {
+  /** A cheap route is far faster than the others, and uses at most a third of the capacity. */
+  private void markCheapRoutes() {
     double usefulCount = 0;
     double totalNanos = 0;
     for (RouteLoad route : routes) {
-      // The baseline of a route with few requests may include a queue.
       double weight = route.startCount < MIN_TYPICAL_COUNT ? 0 : route.meanUsefulConcurrency;
       usefulCount += weight;
       totalNanos += weight * route.baselineNanos;
     }
-    typicalNanos = totalNanos / usefulCount;
-    double cheapNanos = typicalNanos / CHEAP_RATIO;
+    double cheapNanos = totalNanos / usefulCount / CHEAP_RATIO;
     double cheapUsefulCount =
         routes.stream()
             .filter(route -> route.baselineNanos < cheapNanos)
@@ -234,10 +261,10 @@ final class RouteGroup {
           !route.isBackground
               && route.baselineNanos > 0
               && route.baselineNanos < cheapNanos
-              && 3 * cheapUsefulCount < usefulCount;
+              && (wasCheap ? 2 : 3) * cheapUsefulCount < usefulCount;
       addCount(route, route.countedCount);
       if (route.isCheap != wasCheap) {
-        tracker.forgetPeakCost();
+        tracker.discardRounds();
       }
     }
   }

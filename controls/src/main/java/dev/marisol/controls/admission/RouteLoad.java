@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.admission.Sample.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,9 +115,9 @@ final class RouteLoad {
   private @Nullable List<Sample> initialSamples = new ArrayList<>();
 
   /** The declared share of the timeout within which a healthy service answers. */
-  final double healthyShare;
+  final OptionalDouble healthyShare;
 
-  RouteLoad(double healthyShare, long nowNanos) {
+  RouteLoad(OptionalDouble healthyShare, long nowNanos) {
     this.healthyShare = healthyShare;
     periodStartNanos = nowNanos;
     successNanos = nowNanos;
@@ -130,7 +131,7 @@ final class RouteLoad {
 
   /** Returns the share of the timeout within which the route answers if it is healthy. */
   double getHealthyShare() {
-    return hasBottleneck() ? Math.min(healthyShare, BOTTLENECK_HEALTHY_SHARE) : healthyShare;
+    return healthyShare.orElse(hasBottleneck() ? BOTTLENECK_HEALTHY_SHARE : 1);
   }
 
   void recordOutcome(Sample sample, long nowNanos) {
@@ -231,6 +232,13 @@ final class RouteLoad {
     usefulConcurrency *= baselineNanos == 0 ? 1 : newBaselineNanos / baselineNanos;
     baselineNanos = Math.max(1, newBaselineNanos);
     initialSamples = null;
+  }
+
+  /** Returns its requests as a share of the number at which its last overload has returned. */
+  double getKnownLimitShare() {
+    return knownLimit == 0
+        ? 0
+        : countedCount / (1.25 * knownLimit + AdaptiveLimit.MIN_EXCESS_COUNT);
   }
 
   double getMeanAgeNanos() {

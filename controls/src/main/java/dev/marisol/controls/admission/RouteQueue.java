@@ -29,10 +29,10 @@ final class RouteQueue {
   private int waitingCount;
   private final NavigableMap<Integer, Set<GatePermit>> waitersByRank = new TreeMap<>();
 
-  RouteQueue(QueueDelayLimit delayLimit, double healthyShare, long nowNanos) {
-    load = new RouteLoad(healthyShare, nowNanos);
-    shedEstimate = new ShedEstimate(nowNanos);
-    budget = new WaitBudget(delayLimit, 1, nowNanos);
+  RouteQueue(GateSettings settings, long nowNanos) {
+    load = new RouteLoad(settings.healthyTimeoutShare(), nowNanos);
+    shedEstimate = new ShedEstimate(settings, nowNanos);
+    budget = new WaitBudget(settings.delayLimit(), 1, nowNanos);
   }
 
   /** Returns the shorter of the last two latencies, which one outlier cannot raise, or else 0. */

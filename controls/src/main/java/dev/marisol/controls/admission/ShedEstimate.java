@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Estimates in observe-only mode how long a request of one route would wait under enforcement.
  * Every request runs in that mode, so the estimate keeps the queue that the gate would have. That
@@ -13,6 +15,7 @@ final class ShedEstimate {
   /** A longer wait for a server thread shows congestion of the routes that hold many threads. */
   private static final long MAX_SERVER_QUEUE_NANOS = 20_000_000;
 
+  private final GateSettings settings;
   private double waitNanos;
   private double intervalNanos;
   private long unmeasuredCount;
@@ -20,26 +23,44 @@ final class ShedEstimate {
   private long successNanos;
   private long arrivalNanos;
 
-  ShedEstimate(long nowNanos) {
+  ShedEstimate(GateSettings settings, long nowNanos) {
+    this.settings = settings;
     successNanos = nowNanos;
     arrivalNanos = nowNanos;
   }
 
-  /** Returns the wait of {@code request}, which reaches the gate now. */
-  double predictWaitNanos(AdmissionRequest request, long nowNanos) {
+  /**
+   * Returns why enforcement would probably shed {@code request}, which reaches the gate now, or
+   * null.
+   */
+  @Nullable ShedReason decideRequest(
+      AdmissionRequest request, RouteQueue route, int gateRunningCount, long nowNanos) {
     long elapsedNanos = Math.max(0, nowNanos - request.serverQueueNanos() - arrivalNanos);
     arrivalNanos += elapsedNanos;
     waitNanos = Math.max(0, waitNanos - elapsedNanos);
-    return waitNanos;
+    if (request.context().deadline().getRemainingNanos() <= -request.serverQueueNanos()) {
+      return ShedReason.DEADLINE_EXPIRED;
+    }
+    double fullNanos = GateQueue.ORDINARY_QUEUE_SHARE * settings.maxWaitingCount() * intervalNanos;
+    if (waitNanos > Math.max((double) GateQueue.MAX_BURST_DELAY_NANOS, fullNanos)) {
+      route.budget.recordShed(nowNanos);
+      return ShedReason.QUEUE_FULL;
+    }
+    if (!route.budget.tryAdmit(
+        waitNanos,
+        intervalNanos,
+        route.latencyNanos,
+        request.context().priority(),
+        request.getDeadlineOnArrival(),
+        nowNanos)) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    recordAdmission(request, route, gateRunningCount);
+    return null;
   }
 
-  /** Returns the time between two starts that the last admission assumed. */
-  double getIntervalNanos() {
-    return intervalNanos;
-  }
-
-  void recordAdmission(
-      AdmissionRequest request, RouteQueue route, int gateRunningCount, int maxLimit) {
+  private void recordAdmission(AdmissionRequest request, RouteQueue route, int gateRunningCount) {
+    int maxLimit = settings.bounds().max();
     boolean isCongested =
         route.load.getExcessCount() > 0
             || route.load.breaker.isOpen()

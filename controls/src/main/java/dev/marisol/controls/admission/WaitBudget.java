@@ -41,12 +41,11 @@ final class WaitBudget {
     double budgetNanos = burstShare * delayLimit.getMaxWaitNanos(priority, deadline);
     if (isOverloaded) {
       double share = StrictMath.pow(0.5, (nowNanos - overloadStartNanos) / HALF_LIFE_NANOS);
+      // A slow service needs most of the timeout, and its latency varies.
+      double timeoutNanos = (double) deadline.getTimeoutNanos();
+      double spareNanos = Math.max(timeoutNanos / 20, (timeoutNanos - latencyNanos) / 6);
       double shortNanos =
-          Math.min(
-              delayLimit.getLimitNanos(priority, deadline, intervalNanos),
-              Math.max(
-                  0.05 * deadline.getTimeoutNanos(),
-                  (deadline.getTimeoutNanos() - latencyNanos) / 6));
+          Math.min(spareNanos, delayLimit.getLimitNanos(priority, deadline, intervalNanos));
       budgetNanos = Math.min(budgetNanos, Math.max(shortNanos, share * budgetNanos));
     }
     if (waitNanos <= budgetNanos) {
@@ -58,6 +57,11 @@ final class WaitBudget {
       recordShed(nowNanos);
     }
     return false;
+  }
+
+  /** Returns for how long requests have exceeded the budget, or 0 if they do not. */
+  long getOverloadNanos(long nowNanos) {
+    return nowNanos - lastShedNanos < OVERLOAD_END_NANOS ? nowNanos - overloadStartNanos : 0;
   }
 
   void recordShed(long nowNanos) {

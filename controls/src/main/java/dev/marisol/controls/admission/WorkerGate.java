@@ -6,6 +6,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +61,12 @@ public final class WorkerGate implements AdmissionStatistics {
     this.scheduler = builder.scheduler;
     this.queue =
         new GateQueue(
-            builder.limit,
-            builder.maxWaitingCount,
-            builder.queueDelayLimit,
-            builder.healthyTimeoutShare,
+            new GateSettings(
+                builder.limit,
+                builder.maxWaitingCount,
+                builder.queueDelayLimit,
+                builder.healthyTimeoutShare,
+                builder.longQueueDuration.toNanos()),
             scheduler);
     this.hasConfiguredMaximum =
         builder.limit.isFixed() || builder.limit.max() != ConcurrencyLimit.ADAPTIVE.max();
@@ -209,7 +212,8 @@ public final class WorkerGate implements AdmissionStatistics {
 
   /**
    * Marks a permit whose caller may wait past the deadline, as for a long poll. It then counts as a
-   * failure only through {@link Permit#closeAsFailure}, and not by its age.
+   * failure only through {@link Permit#closeAsFailure}, and not by its age. If four requests in a
+   * row are marked only after their deadline, the same holds for their whole route for ten minutes.
    */
   public void markAsynchronous(Permit permit) {
     if (permit instanceof GatePermit gatePermit) {
@@ -283,7 +287,8 @@ public final class WorkerGate implements AdmissionStatistics {
     private ConcurrencyLimit limit = ConcurrencyLimit.ADAPTIVE;
     private int maxWaitingCount = 100;
     private QueueDelayLimit queueDelayLimit = QueueDelayLimit.DEFAULT;
-    private double healthyTimeoutShare = 1;
+    private OptionalDouble healthyTimeoutShare = OptionalDouble.empty();
+    private Duration longQueueDuration = Duration.ZERO;
     private Duration abandonedWorkTimeout = Duration.ofSeconds(5);
     private Scheduler scheduler = Scheduler.SYSTEM;
 
@@ -334,14 +339,30 @@ public final class WorkerGate implements AdmissionStatistics {
      * Until a request ends, a locked table looks like a slower dependency. With a share s, only (2s
      * - 1) timeouts' worth of requests enter such a stall, so it drains sooner. The default is 1,
      * because a sudden slowdown to between s and 1 timeouts then makes requests late for about one
-     * timeout. A route that is known to have a bottleneck uses at most 0.65. Lower it if the
-     * service retries or keeps abandoned work. See journal/gate-redesign.md.
+     * timeout. By default, a route with a known bottleneck uses 0.64. Lower it if the service
+     * retries or keeps abandoned work. See journal/gate-redesign.md.
      */
     public Builder healthyTimeoutShare(double share) {
       if (!(share >= 0.5 && share <= 1)) {
         throw new IllegalArgumentException("healthyTimeoutShare must be in [0.5, 1], got " + share);
       }
-      this.healthyTimeoutShare = share;
+      this.healthyTimeoutShare = OptionalDouble.of(share);
+      return this;
+    }
+
+    /**
+     * Sets for how long after the start of an overload or a stall no request is shed on arrival.
+     * Each waits until it can no longer finish, so that up to one timeout's worth of requests is
+     * answered when the incident ends. The default is zero, because waiting requests hold threads
+     * and their refusals come late. Set it, and raise {@link #maxWaitingCount}, in a server that
+     * waits without threads. See journal/gate-redesign.md.
+     */
+    public Builder longQueueDuration(Duration duration) {
+      if (duration.isNegative()) {
+        throw new IllegalArgumentException(
+            "longQueueDuration must not be negative, got " + duration);
+      }
+      this.longQueueDuration = duration;
       return this;
     }
 

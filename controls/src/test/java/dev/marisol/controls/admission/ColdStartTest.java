@@ -24,6 +24,7 @@ class ColdStartTest {
         3000, SERVER_QUEUE_DELAY, () -> gate.getAdmittedCount() <= completionCount ? 700 : 20_000);
 
     assertThat(gate.getRunningCount()).isLessThan(400);
+    assertThat(gate.getLimit()).isLessThan(100);
   }
 
   @ParameterizedTest

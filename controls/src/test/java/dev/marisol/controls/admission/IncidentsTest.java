@@ -12,6 +12,7 @@ import dev.marisol.controls.admission.Incidents.Bottleneck;
 import dev.marisol.controls.admission.SimulatedStack.Handler;
 import dev.marisol.controls.admission.SimulatedStack.Traffic;
 import dev.marisol.testing.SlowSimulation;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,39 @@ class IncidentsTest {
 
     assertThat(traffic.countLost(0, END)).isLessThan(6500);
     assertThat(traffic.countLost(START + 10, END)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void defaultGateRecoversFromATableLock(int keyCount) {
+    SimulatedStack defaults = new SimulatedStack(2, WorkerGate.builder());
+    Traffic traffic =
+        defaults.addTraffic(
+            "seats", createRate(800, 800), createRetryingApi(defaults, 5, keyCount));
+
+    defaults.runUntil(END);
+
+    assertThat(traffic.countLost(START + 12, END)).isZero();
+  }
+
+  @Test
+  void longQueueAnswersTheRequestsThatWaitWhenALockEnds() {
+    SimulatedStack queued =
+        new SimulatedStack(
+            2,
+            WorkerGate.builder()
+                .healthyTimeoutShare(0.67)
+                .maxWaitingCount(10_000)
+                .longQueueDuration(Duration.ofSeconds(15)));
+    Traffic waiting =
+        queued.addTraffic("seats", createRate(800, 800), createRetryingApi(queued, 5, 400));
+    Traffic shed =
+        stack.addTraffic("seats", createRate(800, 800), createRetryingApi(stack, 5, 400));
+
+    queued.runUntil(END);
+    stack.runUntil(END);
+
+    assertThat(waiting.countLost(0, END)).isLessThan(shed.countLost(0, END) - 800);
   }
 
   @ParameterizedTest

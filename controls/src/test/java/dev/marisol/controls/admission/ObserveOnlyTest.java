@@ -21,7 +21,7 @@ class ObserveOnlyTest {
   @CsvSource({"POOL, 2", "EXPONENTIAL, 2", "HEAVY_TAILED, 2", "MIXED_ROUTES, 0.8"})
   void countsTheShedsOfEnforcement(Model model, double loadFactor) {
     assertThat(measureShedShare(Mode.OBSERVE_ONLY, model, loadFactor))
-        .isCloseTo(measureShedShare(Mode.ENFORCE, model, loadFactor), within(0.05));
+        .isCloseTo(measureShedShare(Mode.ENFORCE, model, loadFactor), within(0.03));
   }
 
   @Test

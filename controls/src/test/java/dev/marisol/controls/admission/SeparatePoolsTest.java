@@ -9,7 +9,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two routes of one adaptive gate, each with a pool of its own, on a simulated clock. */
 class SeparatePoolsTest {
@@ -22,9 +21,6 @@ class SeparatePoolsTest {
   private final Route slowRoute = new Route("slow", 14, 72);
 
   @Test
-  @ExpectedToFail(
-      value = "The routes share one limit, which settles near the fast route's small pool",
-      withExceptions = AssertionError.class)
   void eachOverloadedRouteKeepsItsPoolBusy() {
     offerLoad(0.7, 10);
     offerLoad(2, 10);

@@ -118,7 +118,7 @@ final class SimulatedStack {
 
   final ManualClock clock = new ManualClock();
   final SplittableRandom random;
-  final WorkerGate gate = WorkerGate.builder().healthyTimeoutShare(0.65).scheduler(clock).build();
+  final WorkerGate gate;
   double timeoutSeconds = 1;
   boolean sendsDeadline = true;
 
@@ -131,7 +131,13 @@ final class SimulatedStack {
   private final long originNanos = clock.nanoTime();
   private double endSeconds = Double.POSITIVE_INFINITY;
 
+  /** The gate has the healthy latency of the proxy. */
   SimulatedStack(long seed) {
+    this(seed, WorkerGate.builder().healthyTimeoutShare(0.67));
+  }
+
+  SimulatedStack(long seed, WorkerGate.Builder builder) {
+    gate = builder.scheduler(clock).build();
     random = new SplittableRandom(seed);
   }
 

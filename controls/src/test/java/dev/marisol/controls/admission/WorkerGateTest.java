@@ -430,6 +430,21 @@ class WorkerGateTest {
   }
 
   @Test
+  void tryAcquireCountsNothingForARequestThatWouldWait() {
+    AdmissionRequest request = new AdmissionRequest(DEFAULT);
+    AdmissionRequest expired =
+        new AdmissionRequest(DEFAULT.withDeadline(clock.createDeadline(Duration.ZERO)));
+
+    assertThat(gate.tryAcquire(request)).matches(Permit::isGranted);
+    assertThat(gate.tryAcquire(request)).isNull();
+    assertThat(gate.tryAcquire(expired))
+        .extracting(Permit::getShedReason)
+        .isEqualTo(ShedReason.DEADLINE_EXPIRED);
+    assertThat(gate.getAdmittedCount()).isOne();
+    assertThat(gate.getWaitingCount()).isZero();
+  }
+
+  @Test
   void keepsTheLastServerThreadsFromAStalledRoute() {
     WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
     AdmissionRequest query =

@@ -75,6 +75,13 @@ final class ProxyCommand implements Callable<Integer> {
     String timeout;
 
     @Option(
+        names = "--healthy-share",
+        paramLabel = "SHARE",
+        description =
+            "A healthy service answers within this share of the timeout: 0.5 to 1, by default 0.67.")
+    String healthyShare;
+
+    @Option(
         names = "--critical",
         paramLabel = "ROUTES",
         split = ",",

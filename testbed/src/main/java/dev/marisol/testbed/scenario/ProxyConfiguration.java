@@ -34,6 +34,7 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
           "listen",
           "upstream",
           "timeout",
+          "healthy_share",
           "critical",
           "background",
           "exempt",
@@ -118,6 +119,7 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
   private static ProxySettings readSettings(Field root, Function<Field, Path> pathReader) {
     Field certificate = root.get("tls_certificate");
     Field key = root.get("tls_key");
+    Field healthyShare = root.get("healthy_share");
     Field metrics = root.get("metrics");
     Field eventLoops = root.get("event_loops");
     return new ProxySettings(
@@ -135,6 +137,9 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
             readRoutes(root.get("long_poll")),
             readRoutes(root.get("coalesce"))),
         readDuration(root.get("timeout"), Duration.ofMillis(1), ProxySettings.NO_TIMEOUT),
+        healthyShare.isAbsent()
+            ? ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE
+            : healthyShare.readDouble(0.5, 1),
         readDuration(
             root.get("idle_timeout"), Duration.ofSeconds(1), ProxySettings.DEFAULT_IDLE_TIMEOUT),
         readMode(root.get("mode")),

@@ -93,6 +93,7 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
                 .distinct()
                 .toList()),
         scenario.rider().calls().timeout(),
+        ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
         ProxySettings.DEFAULT_IDLE_TIMEOUT,
         Mode.ENFORCE,
         // Forwarding headers that the scenario sets must reach the service as in a direct run.

@@ -1,0 +1,108 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A route whose requests fail runs only probes, and one that is merely slow does not. */
+class FailureBreakerTest {
+  private static final int BATCH_SIZE = 12;
+
+  private final ManualClock clock = new ManualClock();
+  private final WorkerGate gate =
+      WorkerGate.builder().healthyTimeoutShare(0.67).scheduler(clock).build();
+
+  @Test
+  void pausedProbeDoesNotKeepTheBreakerOpen() {
+    runBatches(50, 20, Permit::close);
+    assertThat(runBatches(8, 300, Permit::closeAsFailure)).isLessThan(BATCH_SIZE);
+    Objects.requireNonNull(gate.tryAcquire(createRequest())).pause();
+
+    assertThat(runBatches(50, 20, Permit::close)).isEqualTo(BATCH_SIZE);
+  }
+
+  @Test
+  void callsThatTimeOutAreNoCompletedWork() {
+    for (int index = 0; index < 12; index++) {
+      assertThatThrownBy(
+              () ->
+                  gate.runCall(
+                      () -> {
+                        clock.advance(Duration.ofMillis(600));
+                        throw new IllegalStateException(new SocketTimeoutException());
+                      }))
+          .isInstanceOf(IllegalStateException.class);
+    }
+
+    assertThat(runBatches(1, 20, Permit::close)).isEqualTo(4);
+  }
+
+  @Test
+  void routeThatOftenOutlastsItsTimeoutFromItsStartIsNotShed() {
+    assertThat(countShedPolls(60)).isZero();
+  }
+
+  @Test
+  void pollsThatAreReportedLateEndTheShedsOfTheirRoute() {
+    runBatches(50, 20, Permit::close);
+    assertThat(countShedPolls(10)).isPositive();
+
+    assertThat(countShedPolls(60)).isZero();
+  }
+
+  /** Sends 50 polls a second, of up to 8 s, and reports the late ones as the proxy does. */
+  private long countShedPolls(int seconds) {
+    Random random = new Random(seconds);
+    long[] shedCount = {0};
+    for (int index = 0; index < 50 * seconds; index++) {
+      AdmissionRequest request = createRequest();
+      var unused =
+          gate.acquireAsync(request)
+              .thenAccept(
+                  permit -> {
+                    shedCount[0] += permit.isGranted() ? 0 : 1;
+                    clock.schedule(
+                        random.nextLong(8_000_000_000L),
+                        () -> {
+                          if (request.context().deadline().isExpired()) {
+                            gate.markAsynchronous(permit);
+                          }
+                          permit.close();
+                        });
+                  });
+      clock.advance(Duration.ofMillis(20));
+    }
+    return shedCount[0];
+  }
+
+  /** Returns how many requests of the last batch started. */
+  private int runBatches(int batchCount, int millis, Consumer<Permit> releaser) {
+    List<Permit> started = List.of();
+    for (int batch = 0; batch < batchCount; batch++) {
+      started =
+          Stream.generate(() -> gate.tryAcquire(createRequest()))
+              .limit(BATCH_SIZE)
+              .filter(permit -> permit != null && permit.isGranted())
+              .toList();
+      clock.advance(Duration.ofMillis(millis));
+      started.forEach(releaser);
+      clock.advance(Duration.ofMillis(80));
+    }
+    return started.size();
+  }
+
+  private AdmissionRequest createRequest() {
+    return new AdmissionRequest(
+        RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1))));
+  }
+}
