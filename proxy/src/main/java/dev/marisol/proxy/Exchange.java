@@ -102,6 +102,7 @@ final class Exchange extends LoopMember implements RequestHandler {
       sendProblem(Problem.getShed(reason));
     } else {
       permit = decided;
+      loop.lagCompensator.pausePermit(decided);
 
       if (isUploading()) {
         decided.pause();

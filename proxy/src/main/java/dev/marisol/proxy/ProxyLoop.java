@@ -29,6 +29,7 @@ final class ProxyLoop {
 
   final EventLoop eventLoop;
   final ProxyControls controls;
+  final LagCompensator lagCompensator;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
   private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
@@ -64,6 +65,11 @@ final class ProxyLoop {
   ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
     this.eventLoop = eventLoop;
     this.controls = controls;
+    lagCompensator =
+        new LagCompensator(
+            (task, delayNanos) -> {
+              var unused = eventLoop.schedule(task, delayNanos, NANOSECONDS);
+            });
     pools = controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
         eventLoop.scheduleWithFixedDelay(
@@ -154,6 +160,7 @@ final class ProxyLoop {
     } finally {
       isFlushScheduled = false;
     }
+    lagCompensator.endIteration();
   }
 
   /** Logs {@code cause} unless a peer or the network can cause it. */

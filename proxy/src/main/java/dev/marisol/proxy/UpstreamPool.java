@@ -17,11 +17,20 @@ final class UpstreamPool {
   /** No common server closes a connection that has been idle for less. */
   private static final long MIN_STALE_NANOS = MILLISECONDS.toNanos(750);
 
+  /**
+   * A burst of HTTP/2 streams would otherwise open a connection for each, and overflow the server's
+   * accept queue. The rest take the next connection that is free.
+   */
+  private static final int MAX_CONNECTING_COUNT = 128;
+
   final Upstream upstream;
   private final ProxyLoop loop;
 
   /** The most recently used connection is first, so that the surplus expires. */
   private final Deque<Http1UpstreamConnection> idleConnections = new ArrayDeque<>();
+
+  private final Queue<UpstreamListener> http1Waiters = new ArrayDeque<>();
+  private int connectingCount;
 
   private final List<Http2UpstreamConnection> http2Connections = new ArrayList<>();
   private final Queue<UpstreamListener> http2Waiters = new ArrayDeque<>();
@@ -50,10 +59,21 @@ final class UpstreamPool {
         return;
       }
     }
+    if (connectingCount < MAX_CONNECTING_COUNT) {
+      connectHttp1(listener);
+    } else {
+      http1Waiters.add(listener);
+    }
+  }
+
+  private void connectHttp1(UpstreamListener listener) {
+    connectingCount++;
     Future<Channel> channel = upstream.connect(loop.eventLoop, /* usesHttp2= */ false);
     channel.addListener(
         unused -> {
+          connectingCount--;
           if (!channel.isSuccess()) {
+            failWaiters(http1Waiters);
             listener.onNotProcessed();
             return;
           }
@@ -64,11 +84,34 @@ final class UpstreamPool {
           } else {
             connection.returnToPool();
           }
+          UpstreamListener waiter = pollHttp1Waiter();
+          if (waiter != null) {
+            connectHttp1(waiter);
+          }
         });
   }
 
+  private @Nullable UpstreamListener pollHttp1Waiter() {
+    UpstreamListener waiter = http1Waiters.poll();
+    while (waiter != null && !waiter.needsStream()) {
+      waiter = http1Waiters.poll();
+    }
+    return waiter;
+  }
+
+  private static void failWaiters(Queue<UpstreamListener> waiters) {
+    List<UpstreamListener> failed = List.copyOf(waiters);
+    waiters.clear();
+    failed.forEach(UpstreamListener::onNotProcessed);
+  }
+
   void addIdleConnection(Http1UpstreamConnection connection) {
-    idleConnections.addFirst(connection);
+    UpstreamListener waiter = pollHttp1Waiter();
+    if (waiter != null) {
+      connection.openStream(waiter, /* mayBeStale= */ false);
+    } else {
+      idleConnections.addFirst(connection);
+    }
   }
 
   void removeIdleConnection(Http1UpstreamConnection connection) {
@@ -129,9 +172,7 @@ final class UpstreamPool {
       http2Connections.add(connection);
       serveHttp2Waiters();
     } else {
-      List<UpstreamListener> waiters = List.copyOf(http2Waiters);
-      http2Waiters.clear();
-      waiters.forEach(UpstreamListener::onNotProcessed);
+      failWaiters(http2Waiters);
     }
   }
 }

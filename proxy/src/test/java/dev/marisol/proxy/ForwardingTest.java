@@ -2,19 +2,25 @@ package dev.marisol.proxy;
 
 import static dev.marisol.proxy.ProxyFixture.readMetric;
 import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.controls.Mode;
 import dev.marisol.proxy.ProxyFixture.Hop;
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import dev.marisol.proxy.RawConnection.Head;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -308,6 +314,34 @@ class ForwardingTest {
     assertBackpressure(client, server, 64);
     server.writeText("last").close();
     assertThat(client.readUntilClosed()).isEqualTo("last");
+  }
+
+  @Test
+  void givesEachOfABurstOfSlowRequestsAConnection() throws Exception {
+    int requestCount = 300;
+    CountDownLatch arrivals = new CountDownLatch(requestCount);
+    upstream.serve(
+        (head, server) -> {
+          arrivals.countDown();
+          arrivals.await();
+          server.writeOk("");
+        });
+    ProxyServer proxy = fixture.startProxy(Hop.HTTP1, upstream);
+    proxy.setMode(Mode.OFF);
+    // One write carries all the requests of a connection, so that they start in one iteration.
+    String requests =
+        IntStream.range(0, requestCount / 3)
+            .mapToObj(
+                index -> Http2Frames.createRequest(2 * index + 1, ":method=GET,:path=/", null))
+            .collect(
+                Collectors.joining(
+                    "", Http2Frames.createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""), ""));
+    for (RawConnection client :
+        List.of(fixture.connect(proxy), fixture.connect(proxy), fixture.connect(proxy))) {
+      client.writeText("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + requests);
+    }
+
+    waitUntil(() -> readMetric(proxy, "responses_total{code=\"200\"") == requestCount);
   }
 
   @Test
