@@ -26,3 +26,12 @@ A hedge that finds an idle worker or an empty queue is still admitted.
 
 On the stored incidents 8100200 to 8100319, the change alone moved the mean loss from 5,424.7 to 5,421.8 requests, and from 61.8 to 61.5 bookings.
 With and without it, 8100225 and 8100269 are `degraded` and break `recovery`, where the recorded results have no such break. Both have HTTP/1.1 riders. The first loses 17,358 requests against 1,619. The cause is not traced.
+
+That was traced later: see [cpu-pacing.md](cpu-pacing.md).
+
+## A hedge joins its booking
+
+The limit of hedges could not end this, since a hedge that finds an idle worker takes it for a whole service. Where a service takes longer than the hedge delay, every booking is hedged, and the test lost 1 to 6 bookings in 11 of 40 seeds.
+A leader already let the attempts of one request share a commit. With `coalescing`, any equal booking now shares the reply of one that has got a worker, and a rider's repeat gets 200 as it would have.
+
+A first form also joined a booking that was still queued. Hedges then waited in an overload instead of being shed at once, and 2 of 12 seeds in each of two overloads had late failures, against none.

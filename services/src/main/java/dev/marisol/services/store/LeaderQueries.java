@@ -24,10 +24,8 @@ import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -55,9 +53,7 @@ final class LeaderQueries {
   private final ServiceStage.RestorableWork.Factory queryFactory = Query::new;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
-
-  /** With {@code coalescing}, those of {@link #pendingBookings} that a repeat can join. */
-  private final Map<Message, Query> bookingsByRequest = new HashMap<>();
+  private final OpenBookings openBookings = new OpenBookings();
 
   /** The reply to all remaining work once the period has ended. */
   private @Nullable NotLeader redirect;
@@ -106,9 +102,7 @@ final class LeaderQueries {
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ true);
-    Query original = request instanceof BookSeat ? bookingsByRequest.get(request) : null;
-    if (original != null) {
-      original.addResponder(responder);
+    if (request instanceof BookSeat booking && openBookings.tryJoinBooking(booking, responder)) {
       return;
     }
     Query query = new Query(request, context, responder, barrier.getNextRound());
@@ -253,7 +247,6 @@ final class LeaderQueries {
           startNanos,
           () -> {
             pendingBookings.remove(query);
-            bookingsByRequest.remove(query.request, query);
             query.sendReply(result);
             finishCommit(commit);
           });
@@ -308,6 +301,12 @@ final class LeaderQueries {
         queriesInService.add(this);
         onServiceFinished = observations.startService(query);
       }
+      // A booking that only measures the service time has been refused already.
+      if (request instanceof BookSeat booking
+          && !isAnswered
+          && controls.get().coalescesBookings()) {
+        responder = openBookings.openBooking(booking, responder);
+      }
     }
 
     @Override
@@ -332,15 +331,11 @@ final class LeaderQueries {
         return;
       }
       responder = stage.trackDownstream(context, responder);
-      if (!(request instanceof BookSeat booking)) {
+      if (!(request instanceof BookSeat)) {
         round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
         pendingBookings.add(this);
-        // All attempts with one request id have the same result.
-        if (controls.get().coalescesBookings() && booking.requestId() != BookSeat.NO_REQUEST_ID) {
-          bookingsByRequest.putIfAbsent(booking, this);
-        }
         batcher.addBooking(
             this, queryLoop.nanoTime(), deadline.getExpiryNanos(), leader.getLastSyncNanos());
       } else {
@@ -378,15 +373,6 @@ final class LeaderQueries {
       long replicationNanos =
           request instanceof BookSeat ? predictCommitNanos(waitNanos) : predictReadNanos();
       return LATENCY_MARGIN * (double) replicationNanos > Math.max(0, deadline.getRemainingNanos());
-    }
-
-    void addResponder(Responder next) {
-      Responder previous = responder;
-      responder =
-          reply -> {
-            previous.reply(reply);
-            next.reply(reply);
-          };
     }
 
     void sendReply(Message reply) {

@@ -69,13 +69,10 @@ class ControlFeedbackTest {
             store: {capacity: 1000, service_time: 20ms, booking_cost: 4}
             """;
 
-    KnownCpuFailure.runCheck(
-        hooks ->
-            assertThat(
-                    CheckedSimulation.runAndCheck(yaml, "on", hooks, outputDirectory)
-                        .loss()
-                        .lostRequests())
-                .isZero());
+    RunResult result =
+        CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory);
+
+    assertThat(result.loss().lostRequests()).isZero();
   }
 
   @Test

@@ -1,0 +1,73 @@
+package dev.marisol.services.store;
+
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bookings that a leader has begun to execute, and not yet answered. A retry or hedge of one of
+ * them shares its reply, and so takes neither a worker nor a log entry. Confined to the query loop.
+ * See journal/hedged-bookings.md.
+ */
+final class OpenBookings {
+  /** By the booking without its request id, which differs between a rider's attempts. */
+  private final Map<BookSeat, OpenBooking> bookings = new HashMap<>();
+
+  /** Returns whether an equal booking is open, whose reply {@code responder} will then get. */
+  boolean tryJoinBooking(BookSeat booking, Responder responder) {
+    OpenBooking open = bookings.get(booking.withRequestId(BookSeat.NO_REQUEST_ID));
+    if (open != null) {
+      open.addRepeat(booking.requestId(), responder);
+    }
+    return open != null;
+  }
+
+  /** Returns the responder that must get the reply to {@code booking} in place of the given one. */
+  Responder openBooking(BookSeat booking, Responder responder) {
+    BookSeat key = booking.withRequestId(BookSeat.NO_REQUEST_ID);
+    OpenBooking open = new OpenBooking(key, booking.requestId(), responder);
+    return bookings.putIfAbsent(key, open) == null ? open : responder;
+  }
+
+  private record Repeat(long requestId, Responder responder, @Nullable Repeat earlier) {}
+
+  private final class OpenBooking implements Responder {
+    private final BookSeat key;
+    private final long requestId;
+    private final Responder responder;
+    private @Nullable Repeat latestRepeat;
+
+    OpenBooking(BookSeat key, long requestId, Responder responder) {
+      this.key = key;
+      this.requestId = requestId;
+      this.responder = responder;
+    }
+
+    void addRepeat(long repeatRequestId, Responder repeatResponder) {
+      latestRepeat = new Repeat(repeatRequestId, repeatResponder, latestRepeat);
+    }
+
+    @Override
+    public void reply(Message reply) {
+      bookings.remove(key);
+      responder.reply(reply);
+      for (Repeat repeat = latestRepeat; repeat != null; repeat = repeat.earlier()) {
+        boolean isSameRequest =
+            repeat.requestId() == requestId && requestId != BookSeat.NO_REQUEST_ID;
+        repeat.responder().reply(isSameRequest ? reply : toRepeatReply(reply));
+      }
+    }
+  }
+
+  /** Only the request that has created a booking is told so. */
+  private static Message toRepeatReply(Message reply) {
+    return reply instanceof BookingResult result && result.status() == Status.CREATED
+        ? new BookingResult(Status.EXISTING, result.seat(), result.rider())
+        : reply;
+  }
+}
