@@ -5,6 +5,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.call.BalancedTier;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RoutedRefusal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,15 @@ final class RouteReporter implements BalancedTier.ReplyDelivery {
     return endingCall != null
             && nowNanos - startNanos > MIN_REPORTED_NANOS
             && (endingCall.context().deadline().getStartNanos() == startNanos
-                || endingCall.request().equals(request))
+                || isSameRead(endingCall.request(), request))
         ? new RoutedRefusal(refusal, endingCall.route().listEndpoints())
         : refusal;
+  }
+
+  /** The edge cache adds its counts to the read that it forwards. */
+  private static boolean isSameRead(Message forwarded, Message request) {
+    return forwarded instanceof ReadAvailability forwardedRead
+        && request instanceof ReadAvailability read
+        && forwardedRead.key() == read.key();
   }
 }
