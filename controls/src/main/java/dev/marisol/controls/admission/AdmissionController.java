@@ -46,7 +46,6 @@ public final class AdmissionController implements AdmissionStatistics {
   private final CostProbe otherProbe;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
-  private boolean isSoleQueue = true;
   private volatile Mode mode = Mode.ENFORCE;
 
   /** Creates a controller with the default limit and the system clock. */
@@ -95,8 +94,7 @@ public final class AdmissionController implements AdmissionStatistics {
     return priority.isCritical() ? criticalProbe : otherProbe;
   }
 
-  /** Grants a permit without a decision, as for a request that finds a free worker. */
-  synchronized Permit grantPermit(Priority priority, boolean isProbe) {
+  private Permit grantPermit(Priority priority, boolean isProbe) {
     admittedCount++;
     if (!isProbe) {
       getProbe(priority).recordAdmission();
@@ -156,17 +154,15 @@ public final class AdmissionController implements AdmissionStatistics {
                 countedNanos,
                 burstLimitNanos,
                 queue.getIntervalNanos(),
-                isChanging())
+                queue.isChanging())
             && waitNanos <= limit.getMaxRetryWaitNanos(context)
         ? null
         : ShedReason.QUEUE_DELAY;
   }
 
   private double getHedgeLimitNanos(
-      RequestContext context,
-      double burstLimitNanos,
-      long maxWaitNanos) { // The next server refuses a retry sooner than a first attempt, whatever
-    // its priority.
+      RequestContext context, double burstLimitNanos, long maxWaitNanos) {
+    // The next server refuses a retry sooner than a first attempt, whatever its priority.
     boolean mayBeRefusedLate =
         context.priority().isCritical()
             && policy.isCriticalRetryRefused(context.deadline())
@@ -185,19 +181,7 @@ public final class AdmissionController implements AdmissionStatistics {
             context.deadline(),
             maxLimitNanos,
             queue.getIntervalNanos(),
-            isChanging()));
-  }
-
-  private boolean isChanging() {
-    return isSoleQueue && queue.isChanging();
-  }
-
-  /**
-   * Records that other queues share the workers. Their requests then make this one's service time
-   * jump, which is no sign of a slowdown.
-   */
-  synchronized void shareWorkers() {
-    isSoleQueue = false;
+            queue.isChanging()));
   }
 
   private double getReservedNanos(Priority priority) {
@@ -252,15 +236,6 @@ public final class AdmissionController implements AdmissionStatistics {
     }
   }
 
-  /** Reports that a request was refused for the length of the queue, without a decision here. */
-  synchronized void recordFullQueue(Priority priority, Deadline deadline) {
-    policy.recordFullQueue(priority, deadline);
-  }
-
-  synchronized boolean isOverloadedAbove(Priority priority, Deadline deadline) {
-    return policy.isOverloadedAbove(priority, deadline);
-  }
-
   @Override
   public synchronized long getQueueDelayNanos() {
     return (long) queue.predictDelayNanos();
@@ -292,7 +267,8 @@ public final class AdmissionController implements AdmissionStatistics {
     double intervalNanos = Math.max(1, queue.getIntervalNanos());
     double burstLimitNanos = getBurstLimitNanos(priority, Deadline.NONE, maxWaitNanos);
     double limitNanos =
-        policy.getLimitNanos(priority, Deadline.NONE, burstLimitNanos, intervalNanos, isChanging());
+        policy.getLimitNanos(
+            priority, Deadline.NONE, burstLimitNanos, intervalNanos, queue.isChanging());
     return queue.predictDelayNanos()
         * limit.getLimitNanos(priority, Deadline.NONE, 0)
         / Math.max(intervalNanos, limitNanos);

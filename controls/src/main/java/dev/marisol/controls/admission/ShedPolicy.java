@@ -48,9 +48,6 @@ final class ShedPolicy {
 
   private int arrivalCount;
 
-  /** The priority level of the latest event of {@link #rankedOverload}. */
-  private int overloadedPriorityLevel;
-
   ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.rankedOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
@@ -98,20 +95,11 @@ final class ShedPolicy {
     return criticalOverload.isActive(getLevel(deadline));
   }
 
-  /** Returns whether the queue is full for work of a higher priority than {@code priority}. */
-  boolean isOverloadedAbove(Priority priority, Deadline deadline) {
-    return !priority.isCritical()
-        && (isCriticalOverloaded(deadline)
-            || (priority.level() < overloadedPriorityLevel
-                && rankedOverload.isActive(getLevel(deadline))));
-  }
-
   /** Where critical work has no room, ranked work has none either. */
   void recordFullQueue(Priority priority, Deadline deadline) {
     if (!priority.equals(Priority.BACKGROUND)) {
       rankedOverload.recordEvent(
           priority.isCritical() ? getDisplacedLevel(deadline) : getLevel(deadline));
-      overloadedPriorityLevel = priority.level();
     }
     if (priority.isCritical()) {
       criticalOverload.recordEvent(getLevel(deadline));
