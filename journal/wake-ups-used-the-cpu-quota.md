@@ -1,5 +1,7 @@
 # Wake-ups used up a CPU quota
 
+`CpuBudget` has replaced the backoff of this page: see [cpu-pacing.md](cpu-pacing.md).
+
 **Symptom.** Found by `marisol search`. A node whose requests needed a fraction of its quota was throttled all the time, for 40 to 170 ms at once,
 so its refusals were late. A gateway with 60% of the CPU that it needs answered 15% of its requests.
 
