@@ -22,7 +22,7 @@ Nearly every request is a GET of an availability. Both HTTP versions now parse s
 `PlainReadTest` checks that the two agree.
 
 A waiting read is one reused `PendingRead` of 40 bytes, and its stream is one `int` in a ring that the stream id indexes. A stream gets an object only when another frame concerns it, or flow control blocks its response.
-A reset stream's response is not encoded. The layers below are in [the RPC layer's entry](rpc-request-path.md).
+A reset stream's response is not encoded.
 
 ## Results
 

@@ -44,7 +44,8 @@ One gateway at 0.15 cores, with 4,000 connections of h2load in a closed loop, an
 | `/healthz` on a new connection | 558, 677, 608 | 1,234 | 103, 98, 77 | 1,288 |
 | `/healthz` on a new connection to the metrics port | Not served | | 38, 36, 36 | 480 |
 
-Reads waited for about their timeout of 1 s there. Up to 11% of them now got a 503 for that, where none had before, probably because a deferred read's wait is known exactly.
+In those runs a read's wait for its turn counted against its deadline, and up to 11% of the reads got a 503 that cost as much as an answer. It now counts only against the client's own `Request-Timeout-Ms`.
+With 8,000 connections and 0.12 cores, one run each had 38% of 503s before the turns, 16% with them, and none with that rule.
 Bookings that need a new connection are still lost like reads.
 
 `/healthz` on a new connection is still refused while the listener is closed, so the metrics port now serves it too.

@@ -143,19 +143,25 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     dispatcher.recordRead();
     if (turns.isSaturated() && dispatcher.hasAdmission()) {
       // Receiving a request costs a fifth of answering it, so bookings and health checks pass.
-      turns.addResumption(() -> executeDeferredRead(read, startNanos));
+      long ageNanos = previousAgeNanos;
+      turns.addResumption(() -> executeDeferredRead(read, startNanos, ageNanos));
     } else {
       dispatcher.executeRead(read, startNanos, 0);
     }
     return true;
   }
 
-  private void executeDeferredRead(PlainRead read, long startNanos) {
+  /**
+   * Only a client's own timeout counts the wait for a turn, which began at {@code ageNanos}. Any
+   * other client that is still connected gets an answer, since a refusal would cost as much.
+   */
+  private void executeDeferredRead(PlainRead read, long startNanos, long ageNanos) {
     var state = new InputState(loop.nanoTime() - startNanos, hasInputEnded);
     if (ServerConnection.isAbandoned(state)) {
       close();
     } else if (channel.isOpen()) {
-      dispatcher.executeRead(read, startNanos, 0);
+      boolean hasTimeout = read.timeoutMillis() != PlainRead.ABSENT;
+      dispatcher.executeRead(read, hasTimeout ? startNanos : loop.nanoTime() - ageNanos, 0);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class Http1TurnsTest {
   private static final int CONNECTION_COUNT = 400;
+  private static final long STALL_MILLIS = 600;
   private static final String READ = "GET /v1/trains/1/days/1/availability HTTP/1.1\r\n\r\n";
   private static final String BOOKING =
       "PUT /v1/trains/1/days/1/bookings/a HTTP/1.1\r\ncontent-length: 11\r\n\r\n{\"rider\":1}";
@@ -32,6 +35,11 @@ class Http1TurnsTest {
   private final TestGateway gateway = new TestGateway();
   private final List<Socket> sockets = new ArrayList<>();
   private final List<Message> executed = new CopyOnWriteArrayList<>();
+  private final List<Long> startTimes = new CopyOnWriteArrayList<>();
+  private volatile boolean isMeasuring;
+
+  /** The handler stalls after this many measured requests, unless it is 0. */
+  private volatile int stalledRequestCount;
 
   @AfterEach
   void closeSockets() throws IOException {
@@ -51,6 +59,16 @@ class Http1TurnsTest {
     assertThat(countReadsBeforeBooking(Long.MAX_VALUE)).isGreaterThan(CONNECTION_COUNT - 10);
   }
 
+  @Test
+  void doesNotCountTheWaitForATurnAgainstAReadWithoutATimeout() throws Exception {
+    stalledRequestCount = CONNECTION_COUNT - 50;
+    countReadsBeforeBooking(MINUTES.toNanos(1));
+
+    long lastStartNanos = startTimes.get(startTimes.size() - 1);
+    assertThat(lastStartNanos - startTimes.get(stalledRequestCount - 1))
+        .isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 2));
+  }
+
   private long countReadsBeforeBooking(long maxAcceptWaitNanos) throws Exception {
     RiderHandler handler =
         new RiderHandler() {
@@ -62,6 +80,12 @@ class Http1TurnsTest {
           @Override
           public void handle(Message request, RequestContext context, Responder responder) {
             executed.add(request);
+            if (isMeasuring) {
+              startTimes.add(context.deadline().getStartNanos());
+              if (startTimes.size() == stalledRequestCount) {
+                LockSupport.parkNanos(MILLISECONDS.toNanos(STALL_MILLIS));
+              }
+            }
             responder.reply(Refusal.UNAVAILABLE);
           }
         };
@@ -75,6 +99,7 @@ class Http1TurnsTest {
       readResponse(index);
     }
     executed.clear();
+    isMeasuring = true;
 
     Semaphore stalled = new Semaphore(0);
     Semaphore resumed = new Semaphore(0);
