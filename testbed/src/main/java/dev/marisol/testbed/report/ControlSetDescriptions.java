@@ -30,7 +30,7 @@ final class ControlSetDescriptions {
 
   /** As {@link #describeControls}, for a run of the chain or of a user's service. */
   static String describeRun(RunDescription run) {
-    return run.tiers().isEmpty()
+    return run.isExternalService()
         ? SERVICE_DESCRIPTIONS_BY_NAME.getOrDefault(run.controls(), "")
         : describeControls(run.controls());
   }
