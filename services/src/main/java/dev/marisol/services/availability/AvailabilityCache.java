@@ -1,7 +1,5 @@
 package dev.marisol.services.availability;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.marisol.controls.NanoClock;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
@@ -17,15 +15,11 @@ import dev.marisol.services.tier.Metrics;
  * process's clock, so the time that it spends on the way counts toward its age.
  */
 public final class AvailabilityCache {
-  /** Longer than one step of a move, after which the sender drops its entries. */
-  private static final long COPY_SETTLING_NANOS = SECONDS.toNanos(1);
-
   private final AvailabilityTable table;
   private final NanoClock clock;
   private final Metrics metrics;
   private final long incarnation;
   private long emptiedAtNanos;
-  private long countValidFromNanos = Long.MIN_VALUE;
 
   public AvailabilityCache(AvailabilityTable table, Environment environment, Metrics metrics) {
     this.table = table;
@@ -45,25 +39,15 @@ public final class AvailabilityCache {
     }
     metrics.increment(Metric.CACHE_MISSES);
     return new Miss(
-        issueToken(), value, table.isFeedCurrent(key), reportEntryCount(), emptiedAtNanos);
+        issueToken(), value, table.isFeedCurrent(key), table.countRows(), emptiedAtNanos);
   }
 
-  /** Returns the token with which another cache node copies a batch of its entries to this one. */
-  public FillToken issueCopyToken() {
-    countValidFromNanos = clock.nanoTime() + COPY_SETTLING_NANOS;
-    return issueToken();
-  }
-
-  /**
-   * Returns the number of entries, or 0 while it includes copies that their sender holds too.
-   * Callers on other hosts may not know of that move yet, and would size their near caches by both.
-   */
-  public int reportEntryCount() {
-    return clock.nanoTime() < countValidFromNanos ? 0 : table.countRows();
-  }
-
-  private FillToken issueToken() {
+  public FillToken issueToken() {
     return new FillToken(incarnation, clock.nanoTime());
+  }
+
+  public int countEntries() {
+    return table.countRows();
   }
 
   /** Replaces all entries by those of {@code state}. */

@@ -3,6 +3,8 @@ package dev.marisol.services.availability;
 import dev.marisol.controls.cache.PopularityEstimator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
@@ -31,7 +33,8 @@ public final class FrequencyEviction implements EvictionPolicy {
 
   /**
    * The caller counts reads in {@code popularity}. {@code maxKeyCount} may change. If it falls
-   * below the number of keys, that number stops growing.
+   * below the number of keys, that number stops growing, and {@link #listExcessKeys} says which to
+   * remove.
    */
   public FrequencyEviction(IntSupplier maxKeyCount, PopularityEstimator popularity) {
     this(maxKeyCount, popularity, WINDOW_DIVISOR, /* admissionRatio= */ 1);
@@ -79,6 +82,20 @@ public final class FrequencyEviction implements EvictionPolicy {
     return !residents.isEmpty() && popularity.getCount(candidate) > admissionRatio * sampleVictim()
         ? residents.set(victimIndex, candidate)
         : candidate;
+  }
+
+  /** Returns the least read keys, as many as exceed the present {@code maxKeyCount}. */
+  public IntSet listExcessKeys() {
+    IntArrayList keys = new IntArrayList(residents);
+    keys.addAll(window);
+    int excessCount = keys.size() - maxKeyCount.getAsInt();
+    if (excessCount <= 0) {
+      return IntSet.of();
+    }
+    keys.sort(
+        (int first, int second) ->
+            Integer.compare(popularity.getCount(first), popularity.getCount(second)));
+    return new IntOpenHashSet(keys.subList(0, excessCount));
   }
 
   @Override

@@ -48,6 +48,7 @@ final class LocalCaches implements CacheHolder {
   private final CacheControls controls;
   private final CacheLayout layout;
   private final NearCacheQuota quota;
+  private final FrequencyEviction nearEviction;
   private final PopularityEstimator popularity;
   private final AvailabilityTable near;
   private final AvailabilityTable fallback;
@@ -72,9 +73,8 @@ final class LocalCaches implements CacheHolder {
     quota = new NearCacheQuota(layout, nodeIndex);
     popularity =
         new PopularityEstimator(controls.countsReads() ? layout.countTrackedKeys(Tier.BOOKING) : 1);
-    near =
-        new AvailabilityTable(
-            settings, loop, feeds, new FrequencyEviction(quota::getMaxEntries, popularity));
+    nearEviction = new FrequencyEviction(quota::getMaxEntries, popularity);
+    near = new AvailabilityTable(settings, loop, feeds, nearEviction);
     // The booking tier as a whole holds no more than the cache tier that it stands in for.
     fallback =
         new AvailabilityTable(
@@ -124,6 +124,9 @@ final class LocalCaches implements CacheHolder {
     }
     if (hasNewKeys) {
       near.removeKeys(key -> router.getBookingNode(key) != bookingIndex);
+    }
+    if (hasNewCaches || hasNewKeys) {
+      near.removeKeys(nearEviction.listExcessKeys()::contains);
     }
   }
 

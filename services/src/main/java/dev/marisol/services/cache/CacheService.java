@@ -96,9 +96,9 @@ public final class CacheService implements Service, CacheHolder {
     } else if (request instanceof Fill fill) {
       cache.fill(fill);
     } else if (request instanceof ReadFillToken) {
-      responder.reply(cache.issueCopyToken());
+      responder.reply(cache.issueToken());
     } else if (request instanceof ReadEntryCount) {
-      responder.reply(new EntryCount(cache.reportEntryCount()));
+      responder.reply(new EntryCount(cache.countEntries()));
     } else if (request instanceof PollRelay poll) {
       responder.reply(poller.answerPoll(poll));
     } else {

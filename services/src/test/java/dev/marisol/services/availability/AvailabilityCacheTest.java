@@ -65,19 +65,6 @@ class AvailabilityCacheTest {
   }
 
   @Test
-  void reportsNoEntryCountWhileAnotherNodeCopiesToIt() {
-    applyPoll(0);
-    fillKey(KEY, readToken(KEY), EMPTY, 0);
-    assertThat(((Miss) cache.get(KEY + 2)).entryCount()).isOne();
-
-    fillKey(KEY + 1, cache.issueCopyToken(), EMPTY, 0);
-    world.runFor(SECOND / 2);
-    assertThat(((Miss) cache.get(KEY + 2)).entryCount()).isZero();
-    world.runFor(SECOND / 2);
-    assertThat(cache.reportEntryCount()).isEqualTo(2);
-  }
-
-  @Test
   void countsAgeFromWhenThePollWasSent() {
     applyPoll(0);
     fillKey(KEY, readToken(KEY), EMPTY, 0);

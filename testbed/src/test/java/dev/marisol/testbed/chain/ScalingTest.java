@@ -98,6 +98,24 @@ class ScalingTest {
     assertNoLoss(result);
   }
 
+  /** A node that takes over keys fills its larger near cache mostly with its own keys. */
+  @Test
+  void nearCachesReturnToTheirQuotaAfterOverlappingDrains() throws Exception {
+    RunResult result =
+        simulate(
+            "on",
+            """
+            faults:
+              - {at: 3s, type: drain, target: cache-0, duration: 6s}
+              - {at: 4s, type: drain, target: booking-1, duration: 12s}
+              - {at: 6s, type: drain, target: booking-2, duration: 10s}
+            """);
+
+    List<Double> nearCounts = listValues(result, Figure.NEAR_CACHE_ENTRIES);
+    assertThat(nearCounts.get(nearCounts.size() - 1))
+        .isBetween(0.9 * nearCounts.get(1), 1.02 * nearCounts.get(1));
+  }
+
   @Test
   void coldCacheNodesCollapseAChainWithoutControls() throws Exception {
     assertThat(simulate("off", formatScale("cache", 8)).verdict()).isEqualTo(Verdict.COLLAPSED);
