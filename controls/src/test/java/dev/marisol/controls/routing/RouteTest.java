@@ -1,6 +1,7 @@
 package dev.marisol.controls.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,11 +13,10 @@ class RouteTest {
   private static final int[] INDEXES = {0, 1, 2, 32_767, 32_768, Integer.MAX_VALUE};
 
   @Test
-  void agreesWithAListForAnyNumberAndSizeOfIndexesWhenReused() {
+  void agreesWithAListForAnyNumberAndSizeOfIndexes() {
     SplittableRandom random = new SplittableRandom(1);
-    Route route = new Route();
     for (int call = 0; call < 1000; call++) {
-      route.clear();
+      Route route = new Route();
       List<Integer> expected = new ArrayList<>();
       for (int count = random.nextInt(9); count > 0; count--) {
         int index = INDEXES[random.nextInt(INDEXES.length)];
@@ -24,6 +24,12 @@ class RouteTest {
         expected.add(index);
       }
       assertThat(route.listEndpoints()).isEqualTo(expected);
+      if (expected.size() <= Route.MAX_PACKED_COUNT
+          && expected.stream().allMatch(index -> index < 32_768)) {
+        assertThat(Route.unpack(route.pack()).listEndpoints()).isEqualTo(expected);
+      } else {
+        assertThatIllegalStateException().isThrownBy(route::pack);
+      }
       for (int index : INDEXES) {
         assertThat(route.countAttempts(index)).isEqualTo(Collections.frequency(expected, index));
       }

@@ -155,8 +155,14 @@ public final class PendingCalls {
   }
 
   private void prefetchHandlers(long nowNanos) {
+    int count = 0;
     int slot = calls.getFirstSlot();
-    for (int count = 0; count < PREFETCH_COUNT && hasExpired(slot, nowNanos); count++) {
+    // No branch of this loop depends on a handler, so the misses on all of them overlap.
+    for (; count < PREFETCH_COUNT && hasExpired(slot, nowNanos); count++) {
+      unusedPrefetchSum += calls.getHandler(slot).getClass().getModifiers();
+      slot = calls.getNextSlot(slot);
+    }
+    for (slot = calls.getFirstSlot(); count > 0; count--) {
       unusedPrefetchSum += calls.getHandler(slot).prefetchState();
       slot = calls.getNextSlot(slot);
     }

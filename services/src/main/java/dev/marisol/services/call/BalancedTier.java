@@ -19,7 +19,6 @@ public interface BalancedTier extends Client<Message, Message> {
   /** Passes the reply of a call to its responder. */
   @FunctionalInterface
   interface ReplyDelivery {
-    /** The route of {@code call} is valid only until this returns. */
     void deliverReply(Call<Message> call, Message reply, Responder responder);
   }
 

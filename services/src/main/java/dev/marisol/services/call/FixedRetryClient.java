@@ -69,7 +69,10 @@ final class FixedRetryClient implements RequestHandler {
 
   private final class OpenCall extends StoredRequest
       implements ReplyHandler, ConcurrencyPool.Waiter {
-    private final Route route = new Route();
+    /** Null if every route fits {@link #packedRoute}, which saves a cache miss per attempt. */
+    private @Nullable Route longRoute;
+
+    private long packedRoute;
 
     /** The members that {@link #endpointIndex} refers to, which may have been replaced since. */
     private BalancedTier.@Nullable Members members;
@@ -82,7 +85,10 @@ final class FixedRetryClient implements RequestHandler {
     void start(Message request, RequestContext context, Responder responder) {
       storeRequest(request, context);
       storeResponder(responder);
-      route.clear();
+      packedRoute = 0;
+      if (settings.retries() >= Route.MAX_PACKED_COUNT) {
+        longRoute = new Route();
+      }
       attemptIndex = 0;
       wasForwarded = false;
       mayHaveExecuted = false;
@@ -99,7 +105,11 @@ final class FixedRetryClient implements RequestHandler {
       if (!current.equals(members)) {
         members = current;
       }
+      Route route = loadRoute();
       endpointIndex = current.getBalancer().selectReplica(request, route, isRetry());
+      if (longRoute == null) {
+        packedRoute = route.pack();
+      }
       if (endpointIndex == EndpointSelector.NO_ENDPOINT) {
         loop.schedule(0, () -> endAttempt(Refusal.NOT_FORWARDED));
       } else {
@@ -107,10 +117,13 @@ final class FixedRetryClient implements RequestHandler {
       }
     }
 
+    private Route loadRoute() {
+      return longRoute == null ? Route.unpack(packedRoute) : longRoute;
+    }
+
     @Override
     public int prefetchState() {
-      return route.countAttempts()
-          + (attemptIndex < settings.retries() ? 0 : super.prefetchState());
+      return attemptIndex < settings.retries() ? 0 : super.prefetchState();
     }
 
     @Override
@@ -169,7 +182,7 @@ final class FixedRetryClient implements RequestHandler {
       Outcome lastOutcome = PROTOCOL.classifyReply(lastReply);
       Outcome outcome = lastOutcome.includeEarlierAttempts(wasForwarded, mayHaveExecuted);
       delivery.deliverReply(
-          new Call<>(takeRequest(), loadContext(loop), Deadline.NEVER, route),
+          new Call<>(takeRequest(), loadContext(loop), Deadline.NEVER, loadRoute()),
           outcome == lastOutcome ? lastReply : PROTOCOL.createRefusal(outcome),
           takeResponder());
       calls.release(this);
