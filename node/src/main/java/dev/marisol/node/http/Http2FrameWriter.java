@@ -56,6 +56,11 @@ final class Http2FrameWriter {
      */
     final byte[] prefix;
 
+    /** The body for which the first {@link #prefixLength} bytes lack only the stream ids. */
+    int bodyLength = -1;
+
+    int prefixLength;
+
     CachedBlock(Response example, byte[] bytes) {
       this.example = example;
       this.bytes = bytes;
@@ -65,6 +70,24 @@ final class Http2FrameWriter {
           .position(FRAME_HEADER_LENGTH)
           .put(bytes)
           .putShort((short) CONTENT_LENGTH_PREFIX);
+    }
+
+    void setBodyLength(int length) {
+      int digitCount = Digits.countDigits(length);
+      int digitsStart = prefix.length - FRAME_HEADER_LENGTH - MAX_LENGTH_DIGITS;
+      int dataStart = digitsStart + digitCount;
+      prefix[digitsStart - 1] = (byte) digitCount;
+      Digits.writeDigits(prefix, digitsStart, digitCount, length);
+      setFrameHeader(
+          0, dataStart - FRAME_HEADER_LENGTH, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS);
+      setFrameHeader(dataStart, length, Http2FrameTypes.DATA, Http2Flags.END_STREAM);
+      bodyLength = length;
+      prefixLength = dataStart + FRAME_HEADER_LENGTH;
+    }
+
+    private void setFrameHeader(int start, int payloadLength, byte type, int flags) {
+      INTS.set(prefix, start, payloadLength << Byte.SIZE | type);
+      prefix[start + Integer.BYTES] = (byte) flags;
     }
   }
 
@@ -123,25 +146,12 @@ final class Http2FrameWriter {
       writeData(streamId, body, 0, body.length);
       return;
     }
-    int digitCount = Digits.countDigits(body.length);
-    int lengthStart = cached.prefix.length - FRAME_HEADER_LENGTH - MAX_LENGTH_DIGITS;
-    int dataStart = lengthStart + digitCount;
-    byte[] prefix = cached.prefix;
-    prefix[lengthStart - 1] = (byte) digitCount;
-    Digits.writeDigits(prefix, lengthStart, digitCount, body.length);
-    int blockLength = dataStart - FRAME_HEADER_LENGTH;
-    setFrameHeader(
-        prefix, 0, blockLength, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, streamId);
-    setFrameHeader(
-        prefix, dataStart, body.length, Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId);
-    batcher.getBuffer().writeBytes(prefix, 0, dataStart + FRAME_HEADER_LENGTH).writeBytes(body);
-  }
-
-  private static void setFrameHeader(
-      byte[] frames, int start, int payloadLength, byte type, int flags, int streamId) {
-    INTS.set(frames, start, payloadLength << Byte.SIZE | type);
-    frames[start + Integer.BYTES] = (byte) flags;
-    INTS.set(frames, start + Integer.BYTES + 1, streamId);
+    if (cached.bodyLength != body.length) {
+      cached.setBodyLength(body.length);
+    }
+    INTS.set(cached.prefix, FRAME_HEADER_LENGTH - Integer.BYTES, streamId);
+    INTS.set(cached.prefix, cached.prefixLength - Integer.BYTES, streamId);
+    batcher.getBuffer().writeBytes(cached.prefix, 0, cached.prefixLength).writeBytes(body);
   }
 
   /** Writes {@code length} bytes of {@code body}, and ends the stream with the last of them. */
