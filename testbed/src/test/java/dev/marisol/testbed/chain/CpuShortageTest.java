@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
@@ -34,6 +35,35 @@ class CpuShortageTest {
 
     assertThat(result.loss().lostRequests()).isZero();
     assertThat(result.periods().duringTrigger().get(Figure.P50_LATENCY_MS)).isLessThan(20);
+  }
+
+  /**
+   * The chain of the stored incident 8100225. With the shipped costs, the wake-ups and pings of its
+   * booking nodes fill their quota, and without pacing the first two seeds stay degraded.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink(int seed) throws Exception {
+    String yaml =
+        """
+        seed: %d
+        duration: 1s
+        recovery_window: 4s
+        topology: {gateways: 5, booking_nodes: 10, cache_nodes: 20, store_shards: 8}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 330}
+        rider: {timeout: 150ms, protocol: http1, cooperative: false}
+        gateway: {cpu: 0.071}
+        booking: {cpu: 0.047}
+        faults: [{at: 5s, type: delay, target: booking, latency: 40ms, duration: 4300ms}]
+        """
+            .formatted(seed);
+
+    RunResult result =
+        CheckedSimulation.runAndCheck(
+            yaml, "on", SimulationHooks.chargeCosts(CpuCosts.SHIPPED), outputDirectory);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
   }
 
   /** A hedge needs a connection, and each further connection delays every answer. */
