@@ -14,7 +14,7 @@ import java.util.Map;
 @SuppressWarnings("EnumOrdinal") // The ordinals index arrays that never leave this class.
 public final class CostFit {
   /** Keeps a cost that the workloads barely show near its initial value. */
-  private static final double PRIOR_WEIGHT = 0.02;
+  private static final double PRIOR_WEIGHT = 0.1;
 
   private static final double MIN_STEP = 1e-3;
   private static final int WORK_COUNT = Work.values().length;

@@ -154,7 +154,7 @@ class CpuMarginTest {
         """;
 
     assertThat(
-            new RunClassifier(new CpuMarginRunner(CpuCosts.SHIPPED, false), directory, true)
+            new RunClassifier(new CpuMarginRunner(ComparedRuns.readCosts(), false), directory, true)
                 .classifyPoint(
                     ScenarioDocument.parse(yaml, "pause").resolve(), ControlSet.OFF, true)
                 .region())

@@ -38,7 +38,7 @@ class TippingPointTest {
         faults: [{at: 5s, type: surge, factor: 4, duration: 3s}]
         """
             .formatted(gatewayCpu);
-    new SimulatedRunner()
+    new SimulatedRunner(SimulationHooks.chargeCosts(ComparedRuns.readCosts()))
         .run(
             ScenarioDocument.parse(yaml, "surge").resolve(),
             ControlSet.OFF,
