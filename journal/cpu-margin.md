@@ -108,3 +108,27 @@ These chain tests passed only while nodes took no time and did not poll in batch
 | `bookingsThatStayQueuedAfterASurge...` | 15 late refusals, and 14 with zero costs | Expected to fail |
 
 `KnownCpuFailure` still requires the old assertion at costs of zero. `readsThatASlowStoreLinkMakesStaleAreRefusedInTime`, which was expected to fail, now passes with no change of the controls.
+
+## The recalibration
+
+Waiting requests became flat and reused, and reads are served from bytes, so the costs were measured again. Only the EPYC was at hand, and its host was busy.
+
+- **It took over 6 minutes and kept nothing when interrupted.** Rules for verdicts had prolonged the workloads: two ran for 200 s to collect 20 bookings, and five for 55 s to cover a TTL. It now takes about 5 minutes on 9 cores, and saves each workload.
+- **The host matters more than the fit.** Two calibrations differed by a factor of 0.89 to 1.47 per measurement, between the first and last decile. The first ran its three heaviest workloads at once, and one gateway used 0.71 cores where the second measured 0.42.
+  They are now far apart in the list. The shipped costs are fitted to the geometric mean of both. The higher of the two was not tried, since each is already about 1.6 times what a gateway used in a quieter minute.
+- **The fit gave a ping 1 ms**, and 0.44 ms on the mean, because only idle workloads show pings and the host had inflated those. With five times the weight on the previous costs it is 33 µs, and the deciles of the error move from 0.81 and 1.23 to 0.76 and 1.23.
+- **The factor for C2 rose from 0.46 to 0.76**, probably because the shorter warm-up leaves compilation in the window. That made the early refusal dearer, which no workload shows, and `gateway-cpu` with controls on needed longer than its test's 8 s to recover.
+  Its cost is now 0.54 µs, which keeps the 0.4 µs with C2 that was measured directly.
+
+| µs, with C1 | before | now |
+|---|--:|--:|
+| A forwarded read at a gateway | 16.9 | 11.2 |
+| A read at a booking node, with one call | 13.2 | 7.0 |
+| A request that waits | 6.7 | 3.1 |
+| A request's extra cost over HTTP/1.1 | 39 | 26 |
+| A wake-up | 122 | 145 |
+
+The three chains of [backlog-cost.md](backlog-cost.md#safe-loads-against-real-processes) now have safe loads of 8,110, 4,430 and 4,520 requests/s, and real processes recovered at each, in one run.
+The costs are on the safe side for a light load: with the first calibration, the gateway of `TippingPointTest` collapsed at 0.16 cores, and real ones recovered at 0.12.
+
+Tests that compare with real runs of the earlier nodes keep the costs of those nodes. The chain's tests keep those of 0.4.0. Their CPU limits were chosen for those costs, so lower ones would make their overloads milder.

@@ -122,3 +122,15 @@ The repeat stops on an inference, which the first run does not. It needs the sto
 
 Two more options were not built. Riders that send in batches, as real generators do, would remove about half of the events, for an estimated 5%, and would change every seeded result.
 A written codec for the event log's samples would save about 9% of a nearly idle run, and would be a second definition of that format.
+
+### Result
+
+Each pair ran side by side, and includes the changes to the services. The aim of 0.33 is missed.
+
+| `run cache-restart --simulate` | 0.4.0 | now | ratio |
+|---|--:|--:|--:|
+| Controls on | 75 s | 52 s | 0.68 |
+| Controls off, now with its repeat and in 2 GiB of heap | 332 s and 11 GiB | 213 s | 0.64 |
+| Both, at a fifth of the size, twice | 105 and 116 s | 78 and 76 s | 0.74 and 0.65 |
+
+At the height of the collapse 1.25 GB is live, and half of it is 7.3 million queued requests of 88 bytes.
