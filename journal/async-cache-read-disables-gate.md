@@ -1,6 +1,6 @@
 # An asynchronous cache miss turned the HTTP gate off
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. A handler started `getAsync` (a 20 ms load) beside a query. At twice the capacity it answered nothing in time, and got no limit.
 

@@ -1,6 +1,6 @@
 # Cache hits hid the queue of a route's misses
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester: critical misses lost 3% to 13% among normal hits and misses, varying from run to run. With three or more hits per miss, the misses timed out.
 

@@ -1,6 +1,6 @@
 # A cache load deadlocked a data source gate
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. Transactions read a `LookAsideCache` whose loader used the same gated pool. After a surge, each invalidation stopped all queries for `loadTimeout`:
 627 of 4,469 requests were answered.

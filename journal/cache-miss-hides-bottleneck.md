@@ -1,6 +1,6 @@
 # A route whose requests all missed the cache got no limit
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model in simulation. Each request blocked in `LookAsideCache.get`, and then queried an ungated pool at twice its capacity.
 

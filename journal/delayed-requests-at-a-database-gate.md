@@ -1,6 +1,6 @@
 # Delayed requests at a database's gate
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 A model tester suspected both bugs from the code. Both are open.
 

@@ -1,6 +1,6 @@
 # A fan-out bypassed a fixed limit
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. One request ran 40 `runCall` tasks at once through `WorkerGate(4)`.
 

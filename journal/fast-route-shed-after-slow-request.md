@@ -1,6 +1,6 @@
 # A fast route was shed after one slow request
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. A route's first request took 300 ms. While a critical route was overloaded, all 587 of its later, fast requests were shed.
 

@@ -1,6 +1,6 @@
 # A gate that learns from outcomes
 
-**This gate is not in use.** It is complete in commit 331f1549; see [Why it is held back](#why-it-is-held-back).
+This was the first attempt, which is complete in commit 331f1549 and was [held back](#why-it-is-held-back). The gate in use is [the second](gate-second-design.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # A healthy slow route was shed
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. A route that slept 400 ms, at 80% of Tomcat's 200 threads, lost 47% of its requests.
 

@@ -1,6 +1,6 @@
 # Hung requests blocked a healthy route
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. After an overload had set the limit to 8, eight requests hung on a paused dependency. The route then answered nothing for 70 s.
 

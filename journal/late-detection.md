@@ -1,6 +1,6 @@
 # Overloads that the gate detects late
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model in simulation. `LateDetectionTest` shows each. [Rare misses](cache-hits-hide-misses.md) are fixed.
 

@@ -1,6 +1,6 @@
 # A limit was confirmed without evidence
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model's search over 6,000 seeds of `HealthyService`. Two heavy-tailed services without a bottleneck lost 9% and 20% of their requests.
 

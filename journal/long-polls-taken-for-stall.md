@@ -1,6 +1,6 @@
 # Long polls and streams were taken for a stall
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. After some prompt replies, 30 subscribers waited for 32 s on an idle server, and 45 of 50 new ones got 429.
 

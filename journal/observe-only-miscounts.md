@@ -1,6 +1,6 @@
 # Observe-only mode miscounted sheds
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model in simulation. At twice a pool's capacity it counted 4% sheds, where enforcement sheds 50%. At 80% load on mixed routes it counted 12%, against 0.
 

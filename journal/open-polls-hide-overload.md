@@ -1,6 +1,6 @@
 # Open long polls defeated the limit of other routes
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. Beside 500 idle polls on Jetty, a route at twice its capacity answered 9 to 25 requests/s of 200. On Tomcat the polls were shed instead.
 

@@ -1,6 +1,6 @@
 # A background route was shed last
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. At twice a pool's capacity, a background route at 5/s lost 6% of its requests, and a normal or critical route 52%.
 

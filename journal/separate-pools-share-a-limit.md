@@ -1,6 +1,6 @@
 # Two overloaded pools share one limit
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model in simulation, and open. One route has 2 connections for 660 requests/s, and another 14 for 72 requests/s. With both at twice their capacity, the first answers 660/s and the second 16/s.
 

@@ -1,6 +1,6 @@
 # The slow start shed long polls
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. A freshly started Tomcat refused over 40% of 962 long polls.
 

@@ -1,6 +1,6 @@
 # A service that started in an overload stayed collapsed
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Known from simulation, and shown on a real server by a model tester. A service whose throughput falls with concurrency, started at five times its capacity, answered nothing.
 

@@ -1,6 +1,6 @@
 # The task of an ended task deadlocked a fixed gate
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. A request in `WorkerGate(4)` joined two tasks that its own task had submitted. At light load, 32 of 599 requests were answered.
 

@@ -1,6 +1,6 @@
 # Long polls that timed out kept their permits
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 Found by a model tester. With 2,000 clients on a `DeferredResult` of 10 s, an idle server reached the maximum of 10,000 in 60 s, and shed 47,546 polls.
 

@@ -1,6 +1,6 @@
 # Admission for blocking services
 
-The gate described here was replaced: see [gate-redesign.md](gate-redesign.md).
+The gate described here was replaced: see [gate-second-design.md](gate-second-design.md).
 
 ## Problem
 

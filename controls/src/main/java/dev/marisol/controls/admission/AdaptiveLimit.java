@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds limits from latencies and outcomes. docs/library-gate.md has a worked example, and
- * journal/gate-redesign.md the measurements behind each rule.
+ * journal/gate-second-design.md the measurements behind each rule.
  *
  * <ol>
  *   <li>There is no limit until twice as many requests run as the throughput needs.

@@ -340,7 +340,7 @@ public final class WorkerGate implements AdmissionStatistics {
      * - 1) timeouts' worth of requests enter such a stall, so it drains sooner. The default is 1,
      * because a sudden slowdown to between s and 1 timeouts then makes requests late for about one
      * timeout. By default, a route with a known bottleneck uses 0.64. Lower it if the service
-     * retries or keeps abandoned work. See journal/gate-redesign.md.
+     * retries or keeps abandoned work. See journal/gate-second-design.md.
      */
     public Builder healthyTimeoutShare(double share) {
       if (!(share >= 0.5 && share <= 1)) {
@@ -355,7 +355,7 @@ public final class WorkerGate implements AdmissionStatistics {
      * Each waits until it can no longer finish, so that up to one timeout's worth of requests is
      * answered when the incident ends. The default is zero, because waiting requests hold threads
      * and their refusals come late. Set it, and raise {@link #maxWaitingCount}, in a server that
-     * waits without threads. See journal/gate-redesign.md.
+     * waits without threads. See journal/gate-second-design.md.
      */
     public Builder longQueueDuration(Duration duration) {
       if (duration.isNegative()) {
