@@ -31,9 +31,9 @@ final class LimitTrial {
   private static final double MIN_FALL_RATIO = 1.25;
 
   /** As a log likelihood ratio. A rise before the trial is evidence too, so its fall needs less. */
-  private static final double MIN_EVIDENCE = 11;
+  private static final double MIN_EVIDENCE = 9;
 
-  private static final double MIN_EVIDENCE_AFTER_RISE = 7;
+  private static final double MIN_EVIDENCE_AFTER_RISE = 6;
 
   /** A queue that is worth a limit makes some route this many times slower than its baseline. */
   private static final double MIN_DELAY_RATIO = 1.5;
@@ -186,10 +186,11 @@ final class LimitTrial {
     List<Sample> low = selectMembers(withinLimit, group);
     measureLatency(all, high);
     isRising = isRising || new RiseDetector(selectMisses(all), nowNanos).isRising(startNanos);
+    LatencyComparison comparison = new LatencyComparison(MIN_FALL_RATIO, /* slope= */ 0, /* isByRoute= */ true);
+    double evidence = comparison.computeEvidence(selectMisses(low), selectMisses(high), nowNanos);
+    // The delayed requests repeat the experiment upward. A slowdown explains only that second half.
+    isRising |= hasOverflowed && evidence > MIN_EVIDENCE / 4 && hasRisenAgain(low, all);
     boolean isEnforced = isRising || isStalled;
-    double evidence =
-        new LatencyComparison(MIN_FALL_RATIO, /* slope= */ 0, /* isByRoute= */ true)
-            .computeEvidence(selectMisses(low), selectMisses(high), nowNanos);
     if (evidence > (isEnforced ? MIN_EVIDENCE_AFTER_RISE : MIN_EVIDENCE)) {
       // If the earlier group had no delay, the service has become faster instead.
       return isEnforced || hasDelayedRoute(high) ? Verdict.OVERLOADED : Verdict.HEALTHY;
@@ -207,15 +208,19 @@ final class LimitTrial {
     }
     List<Sample> settled = selectSettled(low);
     boolean hasFallen = isSlower(high, settled);
-    if (hasFallen && settled.size() >= high.size() && limit == firstLimit && limit >= 6) {
-      limit = 2 * limit / 3; // A larger difference needs fewer requests to show.
-    }
     long elapsedNanos = nowNanos - (isEnforced ? low.get(0).startNanos : startNanos);
     boolean hasEnoughRequests =
         !hasFallen && settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size());
     return hasEnoughRequests || elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos
         ? Verdict.HEALTHY
         : Verdict.UNDECIDED;
+  }
+
+  private boolean hasRisenAgain(List<Sample> low, List<Sample> all) {
+    List<Sample> overflow = all.stream().filter(sample -> sample.startNanos - startNanos > 0).toList();
+    return new LatencyComparison(OVERFLOW_RATIO, /* slope= */ 0, /* isByRoute= */ true)
+            .computeEvidence(selectMisses(low), selectMisses(overflow), evaluationNanos)
+        > MIN_EVIDENCE;
   }
 
   private void measureLatency(List<Sample> all, List<Sample> high) {

@@ -102,7 +102,10 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
     }
     List<Sample> slow = samples.stream().skip(firstIndex).filter(RiseDetector::isSlow).toList();
     for (int size = MIN_GROUP_SIZE; 3 * size / 2 <= slow.size(); size = 4 * size / 3) {
-      if (computeRiseEvidence(slow, 0, size, /* isByRoute= */ true) > MIN_EVIDENCE) {
+      // Two steps that are many latencies apart are two slowdowns.
+      long spanNanos = slow.get(size).startNanos - slow.get(0).startNanos;
+      if (spanNanos <= MAX_SPAN_LATENCIES * Totals.sumSamples(slow.subList(0, size)).getMeanNanos()
+          && computeRiseEvidence(slow, 0, size, /* isByRoute= */ true) > MIN_EVIDENCE) {
         return true;
       }
     }
@@ -126,14 +129,9 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
   private double computeRiseEvidence(List<Sample> samples, int index, int size, boolean isByRoute) {
     List<Sample> earlier = samples.subList(index, index + size);
     List<Sample> later = samples.subList(index + size, Math.min(samples.size(), index + 4 * size));
-    // Two steps that are many latencies apart are two slowdowns.
-    double meanNanos = Totals.sumSamples(earlier).getMeanNanos();
-    if (later.get(0).startNanos - earlier.get(0).startNanos > MAX_SPAN_LATENCIES * meanNanos) {
-      return 0;
-    }
     Sample middle = earlier.get(size / 2);
     boolean isHoldHarmless =
-        middle.isOverdue || (middle.hasDeadline && 3 * meanNanos < middle.timeoutNanos);
+        middle.isOverdue || (middle.hasDeadline && middle.route.healthyShare.isEmpty() && 3 * Totals.sumSamples(earlier).getMeanNanos() < middle.timeoutNanos);
     return new LatencyComparison(
             MIN_RISE_RATIO, isHoldHarmless ? HARMLESS_SLOPE : MIN_SLOPE, isByRoute)
         .computeEvidence(earlier, later, nowNanos);
