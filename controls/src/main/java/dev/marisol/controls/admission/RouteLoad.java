@@ -187,7 +187,7 @@ final class RouteLoad {
       if (sample.outcome != Outcome.PENDING
           || sample.isOverdue
           || (count > 0 && sample.activeNanos * count > sumNanos)) {
-        sumNanos += sample.isOverdue ? sample.timeoutNanos : Math.max(1, sample.activeNanos);
+        sumNanos += sample.isOverdue && sample.hasDeadline ? sample.timeoutNanos : Math.max(1, sample.activeNanos);
         count++;
       }
     }
