@@ -139,6 +139,7 @@ final class LimitTracker {
       return false;
     }
     wasSaturated = 3 * saturatedUpdateCount > updateCount;
+    routes.forEach(RouteLoad::boundInitialBaseline);
     double previousLimit = limit;
     double costRatio = computeCostRatio(routes, /* includesCheapRoutes= */ false);
     double headroom = computeHeadroom(routes);
@@ -195,7 +196,7 @@ final class LimitTracker {
           round.getCostNanos() + 3 * Math.sqrt(round.squareSum) / Math.max(1, round.count);
       if (round.count >= MIN_ROUND_COUNT / 2 && 2 * maxCostNanos < route.baselineNanos) {
         route.setBaseline(maxCostNanos);
-      } else if (TOLERANCE * costRatio < 1) {
+      } else if (TOLERANCE * costRatio < 1 && round.count > 0) {
         double costNanos = Math.max(round.getCostNanos(), costRatio * route.baselineNanos);
         route.setBaseline(Math.min(route.baselineNanos, TOLERANCE * costNanos));
         roundsToMeasurement = 0;

@@ -186,7 +186,8 @@ final class LimitTrial {
     List<Sample> low = selectMembers(withinLimit, group);
     measureLatency(all, high);
     isRising = isRising || new RiseDetector(selectMisses(all), nowNanos).isRising(startNanos);
-    LatencyComparison comparison = new LatencyComparison(MIN_FALL_RATIO, /* slope= */ 0, /* isByRoute= */ true);
+    LatencyComparison comparison =
+        new LatencyComparison(MIN_FALL_RATIO, /* slope= */ 0, /* isByRoute= */ true);
     double evidence = comparison.computeEvidence(selectMisses(low), selectMisses(high), nowNanos);
     // The delayed requests repeat the experiment upward. A slowdown explains only that second half.
     isRising |= hasOverflowed && evidence > MIN_EVIDENCE / 4 && hasRisenAgain(low, all);
@@ -217,7 +218,8 @@ final class LimitTrial {
   }
 
   private boolean hasRisenAgain(List<Sample> low, List<Sample> all) {
-    List<Sample> overflow = all.stream().filter(sample -> sample.startNanos - startNanos > 0).toList();
+    List<Sample> overflow =
+        all.stream().filter(sample -> sample.startNanos - startNanos > 0).toList();
     return new LatencyComparison(OVERFLOW_RATIO, /* slope= */ 0, /* isByRoute= */ true)
             .computeEvidence(selectMisses(low), selectMisses(overflow), evaluationNanos)
         > MIN_EVIDENCE;

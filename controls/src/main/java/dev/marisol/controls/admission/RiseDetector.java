@@ -131,7 +131,10 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
     List<Sample> later = samples.subList(index + size, Math.min(samples.size(), index + 4 * size));
     Sample middle = earlier.get(size / 2);
     boolean isHoldHarmless =
-        middle.isOverdue || (middle.hasDeadline && middle.route.healthyShare.isEmpty() && 3 * Totals.sumSamples(earlier).getMeanNanos() < middle.timeoutNanos);
+        middle.isOverdue
+            || (middle.hasDeadline
+                && middle.route.healthyShare.isEmpty()
+                && 3 * Totals.sumSamples(earlier).getMeanNanos() < middle.timeoutNanos);
     return new LatencyComparison(
             MIN_RISE_RATIO, isHoldHarmless ? HARMLESS_SLOPE : MIN_SLOPE, isByRoute)
         .computeEvidence(earlier, later, nowNanos);

@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.admission.LimitEstimator.Decision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +240,7 @@ final class RouteGroup {
     return true;
   }
 
-  /** A cheap route is far faster than the others, and uses at most a third of the capacity. */
+  /** A cheap route is far faster than the others, and uses less than half of the capacity. */
   private void markCheapRoutes() {
     double usefulCount = 0;
     double totalNanos = 0;
@@ -249,19 +250,20 @@ final class RouteGroup {
       totalNanos += weight * route.baselineNanos;
     }
     double cheapNanos = totalNanos / usefulCount / CHEAP_RATIO;
-    double cheapUsefulCount =
-        routes.stream()
-            .filter(route -> route.baselineNanos < cheapNanos)
-            .mapToDouble(route -> route.meanUsefulConcurrency)
-            .sum();
+    // The bounds for a route that is already cheap are wider, so that it does not alternate.
+    Predicate<RouteLoad> isFast =
+        route -> route.baselineNanos < (route.isCheap ? 3 : 1) * cheapNanos;
+    double cheapShare =
+        routes.stream().filter(isFast).mapToDouble(route -> route.meanUsefulConcurrency).sum()
+            / usefulCount;
     for (RouteLoad route : routes) {
       addCount(route, -route.countedCount);
       boolean wasCheap = route.isCheap;
       route.isCheap =
           !route.isBackground
               && route.baselineNanos > 0
-              && route.baselineNanos < cheapNanos
-              && (wasCheap ? 2 : 3) * cheapUsefulCount < usefulCount;
+              && isFast.test(route)
+              && cheapShare < (wasCheap ? 0.7 : 0.45);
       addCount(route, route.countedCount);
       if (route.isCheap != wasCheap) {
         tracker.discardRounds();

@@ -187,7 +187,10 @@ final class RouteLoad {
       if (sample.outcome != Outcome.PENDING
           || sample.isOverdue
           || (count > 0 && sample.activeNanos * count > sumNanos)) {
-        sumNanos += sample.isOverdue && sample.hasDeadline ? sample.timeoutNanos : Math.max(1, sample.activeNanos);
+        sumNanos +=
+            sample.isOverdue && sample.hasDeadline
+                ? sample.timeoutNanos
+                : Math.max(1, sample.activeNanos);
         count++;
       }
     }
@@ -225,6 +228,13 @@ final class RouteLoad {
     }
     period.clear();
     periodStartNanos = nowNanos;
+  }
+
+  /** The first requests of a route may have waited in a queue, which the current round shows. */
+  void boundInitialBaseline() {
+    if (initialSamples != null && round.count > 0 && 2 * round.getMeanNanos() < baselineNanos) {
+      setBaseline(round.getMeanNanos());
+    }
   }
 
   void setBaseline(double newBaselineNanos) {
