@@ -50,3 +50,11 @@ These failed with the new streams, before the last calibration of the CPU costs.
 
 `CacheFaultsTest.shedReadWaitsForOnlyOneLookupOfASlowCacheNode` failed too. Its scenario broke `shed_latency` with 10 of 24 seeds under the old stream and 11 under the new, so the default seed had hidden a defect.
 After the bound on store attempts was rewritten, it broke with none of 40.
+
+## Putting them to use
+
+With the streams and a finer poll of the drain, 11 of the testbed's 1,399 tests failed, and only four of them were among those above. Any change of timing redraws which tests pass by chance, so waiting until those five passed would not have helped.
+The streams went in first, and each failure was then measured over 20 or more seeds and fixed in the system where it showed a defect. For example, the slow disk lost requests with 14 of 24 seeds, and with none of 60 after its fix.
+
+`SteadyStartTest.coldCacheLosesAsMuchEarlyAsLate` showed none. Over eight seeds an early fault loses 1,547 requests and a late one 1,520, and single differences scatter by 9%, so a limit of 15% on one seed fails by chance.
+It now adds up five seeds, with a limit of 10%.

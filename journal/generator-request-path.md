@@ -80,3 +80,22 @@ Only a simulated test checks the window; no real read-back was timed.
 ## What remains
 
 With the new streams the path is at 3.7 times its roofline on this machine, and without them at 5 times. Of its profile, 16% is Netty's reader of DATA frames with the delivery inlined in it, 13% the body's check, 12% the history's comparison of bitmaps, 9% the kernel and 8% the request.
+
+## Allocation and collectors, with the new streams
+
+32 EPYC vCPUs whose other cores were busy, on three to six cores of its own; one run each. The first row draws the same arrivals as the last, which identical simulated histories confirm.
+
+| build and collector | answered, 150,000/s | | every attempt times out, 100,000/s | | longest pause |
+|---|--:|--:|--:|--:|--:|
+| ZGC | 5.05 µs | 1,105 B | 9.03 µs | 1,794 B | |
+| Serial, 6 MiB young | 4.40 | 995 | 7.33 | 1,588 | 16 ms |
+| The same with huge pages | 4.32 | 997 | 7.19 | 1,595 | 11 ms |
+| G1, 16 MiB young, huge pages | 4.37 | 998 | 7.70 | 1,605 | 14 ms |
+| Less allocation, G1 | 4.16 | 528 | 7.99 | 877 | 110 ms |
+| **Less allocation, ZGC** | 4.26 | 609 | 8.93 | 973 | |
+
+"Less allocation" is four changes, not measured apart: a source draws all arrivals of a block at once, the path is built in a reused buffer, an ordinary DATA frame bypasses Netty's reader, and a retry without a random delay creates no random generator.
+
+Halving the allocation did little for a collapse, against my guess. Its profile is cache misses on state that was last touched a second before: the request, its call, and its stream.
+ZGC stays although Serial is a fifth cheaper. A generator's pause is added to every latency that it records, and Serial would need a full collection in a long run.
+In a whole run of `million-requests`, the generators take 3.8 µs per request with controls on, and about 7 in the collapse.
