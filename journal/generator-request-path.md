@@ -97,5 +97,21 @@ With the new streams the path is at 3.7 times its roofline on this machine, and 
 "Less allocation" is four changes, not measured apart: a source draws all arrivals of a block at once, the path is built in a reused buffer, an ordinary DATA frame bypasses Netty's reader, and a retry without a random delay creates no random generator.
 
 Halving the allocation did little for a collapse, against my guess. Its profile is cache misses on state that was last touched a second before: the request, its call, and its stream.
-ZGC stays although Serial is a fifth cheaper. A generator's pause is added to every latency that it records, and Serial would need a full collection in a long run.
+ZGC stays the default although Serial is a fifth cheaper. A generator's pause is added to every latency that it records, and Serial would need a full collection in a long run.
 In a whole run of `million-requests`, the generators take 3.8 µs per request with controls on, and about 7 in the collapse.
+
+## The first collection of a collapse
+
+At 1,000,000 requests/s with controls off, seven runs of eight were invalid: a generator fell 0.3 to 1.4 s behind, 4 to 5 s after the fault. I had blamed code that was not yet compiled, and the one valid run
+made huge pages look like the cure, although ZGC cannot use them on this host. The generators' logs showed no deoptimization. They showed the first collection of the collapse, in all generators in the same second, moving about 200 MiB each.
+
+`million-requests` with the fault at 10 s, on 32 EPYC vCPUs. A run is invalid from 250 ms on.
+
+| generators | longest lag of each run | their cores |
+|---|---|--:|
+| ZGC, with 1 GiB touched in advance for its 640 MiB | 258 ms, on a host with busy neighbours | 7.2 |
+| The same, with a random soft limit for each, so that they collect at different times | 456 and 89 ms | 6.8–7.0 |
+| **G1, 12 MiB young, huge pages** | 159 and 162 ms | 6.8 |
+| The same with 14 generators in place of 21 | 310 ms | 5.5 |
+
+G1 is used only with controls off and from 100,000 requests/s on. With controls on, its pauses would count against the 50 ms of a refusal.

@@ -29,8 +29,12 @@ The first two went in together, with cheaper nodes, so their gains are not known
 | Drain | 2.0–2.3 | 2.1, 2.4 | It polls every 100 ms for 600 ms without work, not every 600 ms. That gain is used up, since the chain no longer drains during the last retries |
 | Check, report | 4.2–4.4 | 6.5, 8.4 | Two runs are checked at once. No gain was seen |
 
+A third run, on a quiet host and with cheaper nodes, took 115.0 s: 1.4 for the launcher, 2.8 for the start, 7.4 for the warm-up, 96.4 measured, 2.0 for the drain, 1.2 for the read-back and 3.5 for the check.
+So the slow checks above were the neighbours' doing.
+
 ## What is left
 
+- **The first measured second is not warm at high rates.** At 1,600,000 requests/s with controls on it lost 2.3% of its requests, and the booking nodes took twice their later CPU. Nothing was lost from 9 s on. The cause was not traced.
 - **The check of the collapsed run** is two threads for 17 million attempts, since it has one for each generator. 18% is decoding, 22% the exemptions of the failures near the fault, and 11% page faults of the growing heap.
 - **Generators and the launcher have no class archive,** since ZGC and heaps over 32 GiB cannot use one that has compressed pointers. A generator's start takes about 4 s of CPU, and a node's 0.7 to 2.
 - The archive's training starts each node but elects no leader and serves no booking, so replicas still load much of their code from the jars.

@@ -90,9 +90,22 @@ public final class JvmCommand {
         settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false);
   }
 
-  /** Returns the command that starts a load generator with {@code loopCount} event loops. */
+  /** Returns the command that starts a load generator whose collector does not pause. */
   public static List<String> buildGeneratorCommand(Class<?> mainClass, int loopCount) {
-    List<String> options = new ArrayList<>(JvmProfile.LARGE_HEAP.listOptions());
+    return buildGeneratorCommand(mainClass, loopCount, /* expectsLargeCollapse= */ false);
+  }
+
+  /**
+   * Returns the command that starts a load generator with {@code loopCount} event loops.
+   *
+   * @param expectsLargeCollapse whether to accept short pauses, which add to recorded latencies, in
+   *     order to keep the schedule with many open requests
+   */
+  public static List<String> buildGeneratorCommand(
+      Class<?> mainClass, int loopCount, boolean expectsLargeCollapse) {
+    JvmProfile profile =
+        expectsLargeCollapse ? JvmProfile.COLLAPSING_GENERATOR : JvmProfile.LARGE_HEAP;
+    List<String> options = new ArrayList<>(profile.listOptions());
     // Page faults on the sending thread would put the generator behind its schedule.
     String heapSize = 640 * loopCount + "m";
     options.addAll(

@@ -56,6 +56,13 @@ enum JvmProfile {
   VERY_BUSY_CACHE(
       "-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2 -XX:+UseTransparentHugePages"),
 
+  /**
+   * A generator that holds hundreds of thousands of open requests. ZGC would move them all at once,
+   * and put it up to a second behind its schedule. G1 moves them in pauses of about 10 ms.
+   */
+  COLLAPSING_GENERATOR(
+      "-XX:+UseG1GC -Xmn12m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"),
+
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
 

@@ -33,6 +33,9 @@ final class ProcessLoad implements LoadControl {
   /** In a collapse over https, every attempt costs a handshake; see journal/own-service.md. */
   private static final double TLS_RATE_PER_GENERATOR = 150;
 
+  /** Below this many requests/s, each generator has a lower rate, and so fewer open requests. */
+  private static final double MIN_LARGE_COLLAPSE_RATE = 100_000;
+
   private static final long BYTES_PER_GENERATOR = 1L << 30;
 
   private final ProcessGroup group;
@@ -146,7 +149,9 @@ final class ProcessLoad implements LoadControl {
         group.startProcess(
             "generator-" + index,
             JvmCommand.buildGeneratorCommand(
-                GeneratorMain.class, launch.partition().countLoops(scenario, launch.controls())));
+                GeneratorMain.class,
+                launch.partition().countLoops(scenario, launch.controls()),
+                expectsLargeCollapse(launch.controls())));
     generators.add(generator);
     generator.readEvents(
         GeneratorProtocol.EVENTS::decode,
@@ -163,6 +168,12 @@ final class ProcessLoad implements LoadControl {
         () -> {});
     return Futures.call(
         onReady -> generator.sendLine(GeneratorProtocol.LAUNCH.encode(launch), onReady));
+  }
+
+  private boolean expectsLargeCollapse(ControlSet controls) {
+    return controls.equals(ControlSet.OFF)
+        && !scenario.switchesControls(controls)
+        && scenario.workload().rateProfile().getMaxRate() >= MIN_LARGE_COLLAPSE_RATE;
   }
 
   private void sendCommand(GeneratorCommand command, Runnable onConfirmed) {
