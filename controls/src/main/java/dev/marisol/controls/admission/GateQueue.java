@@ -526,9 +526,10 @@ final class GateQueue {
     Deadline deadline = permit.getContext().deadline();
     long waitNanos = nowNanos - permit.arrivalNanos;
     if (mayWaitUntilDeadline(permit, nowNanos)) {
-      // The mean latency may still include a stall that has ended.
+      // The mean latency may still include a stall that has ended. A fifth of the time is left for
+      // delays that the gate does not see, since a full queue gives every request the longest wait.
       double neededNanos =
-          2 * Math.min(route.latencyNanos, 2 * route.load.baselineNanos) + waitNanos / 16.0;
+          2 * Math.min(route.latencyNanos, 2 * route.load.baselineNanos) + waitNanos / 4.0;
       return deadline.getRemainingNanos() < neededNanos ? ShedReason.DEADLINE_UNREACHABLE : null;
     }
     double neededNanos = Math.min(LATENCY_MARGIN * route.latencyNanos, 4.0 * waitNanos);
