@@ -54,7 +54,9 @@ I kept 64 MiB with huge pages: with 16 MiB the p99 latency at 2,000 requests/s w
 
 Over HTTP/2 on both sides, the first version took 21.4 µs where HAProxy took 11.0. Array-backed headers and the uniform byte distributor together brought it to 12 to 17 beside 10.5.
 
-The final figures are in docs/proxy.md.
+The final figures in docs/proxy.md are lower for HTTP/2, at 0.65 of HAProxy against about 0.8 here. They have a later gate and the lag compensation, and came from a host that was short of CPU. Both speed targets are missed.
+The p99 added by two earlier builds was 0.33 and 0.69 ms, and by the final one 0.73 to 2.8 ms, or up to 68 ms on a busy host. The benchmark pins the compiler and the collector to the proxy's core, which may explain it.
+In one run on a starved host, where the direct p99 was 10 ms, the proxy shed 39% of that healthy load. TLS, large bodies and several loops are tested for correctness, but not timed.
 
 ## The proxy's own overload
 
@@ -68,15 +70,27 @@ so refusing cannot work beyond twice the capacity. The excess has to stay unread
 
 With 4,096 the proxy has a metastable state of its own. It accepts about 600 connections a second, so each has waited 7 s, and all of its CPU goes to clients that have left. 511 bounds that age.
 
-The gate sometimes takes the loop's lag for a queue at the upstream and sheds, and those refusals take CPU from answers. `LagCompensator` paused each permit for three iterations while the loop was saturated.
+### The gate and the loop's lag
 
-| answers/s, three runs | | | |
-|---|--:|--:|--:|
-| Without it | 2,243 | 1,384 | 1,736 |
-| With it | 2,144 | 1,220 | 874 |
+The gate can take the loop's lag for a queue at the upstream. It then sheds, and the refusals take the CPU of answers. The first `LagCompensator` paused each permit for three iterations, but only while
+iterations took over 5 ms and admitted over 32 requests. In three runs each it gave 2,144, 1,220 and 874 answers/s, against 2,243, 1,384 and 1,736 without it. A gate that already limits admits too few requests for that test,
+and a stall of the process has few requests too. It is in the commit "Keep the proxy's goodput when its own CPU is saturated". I removed it, and **wrongly concluded that the lag hardly mattered**.
 
-It gained nothing, because a gate that already limits admits too few requests for the loop to look saturated. Counting arrivals instead gave 1,175 to 1,494, against 1,591 to 1,766 without it. A paused permit also takes no slot,
-so a flood would overrun a small upstream. It is in the commit "Keep the proxy's goodput when its own CPU is saturated", and was removed. The right repair is probably a way to tell the gate how much of a latency was the caller's own.
+A closed-loop h2load with many streams then showed a limit of 2 in front of a healthy upstream. The second version has no test: it pauses every permit, and relies on the gate's ignoring pauses under 10 ms.
+
+| h2load, in this order; answers/s and refusals/s in two runs | without | with |
+|---|---|---|
+| 128 connections | 26,800 and 0; 27,304 and 0 | 29,364 and 0; 27,287 and 0 |
+| 1,000 connections | 9,246 and 502; 925 and 22,373 | 9,624 and 0; 8,866 and 0 |
+| 2,000 streams | 12,615 and 0; 50 and 76,601 | 14,192 and 0; 13,133 and 0 |
+| 20,000 streams | 4,546 and 71,771; 14 and 122,520 | 14,173 and 17,783; 20,613 and 0 |
+| 3,000 connections | 22,427 and 0; 9,986 and 24,584 | 22,739 and 0; 22,306 and 0 |
+
+It costs under 2% of the user time in a profile. A paused permit takes no slot, so a loop that lags can exceed the limit several times over for a moment; I did not measure that. I did not find out why 1,000 connections are slower than 3,000.
+Without the gate, 20,000 streams opened as many upstream connections and got no answer at all. A loop now opens at most 128 at a time to each upstream. Both columns have that change, which was not measured by itself.
+
+With both, eight open-loop runs gave 106% to 272% of the capacity that a closed loop had measured just before, and one of them shed. **That does not prove the 85% target:** the capacity figure is too low, probably because the JIT compiler
+shares the tenth of a core, and so the offered load was too low as well. The six runs that have HAProxy's figure beside them gave 73% to 101% of its goodput, and HAProxy kept 58% to 89% of its own capacity.
 
 ## What the tests found, and wrong guesses
 
