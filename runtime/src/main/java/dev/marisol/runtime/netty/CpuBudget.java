@@ -56,6 +56,10 @@ final class CpuBudget {
   private double learnedCores = 1;
   private double cores;
 
+  /** The share that applies to the last iteration, and whether no sleep may follow that. */
+  private double fillCores = 1;
+
+  private boolean isExempt;
   private long learnedNanos;
   private double balanceNanos;
   private long updatedNanos;
@@ -82,8 +86,13 @@ final class CpuBudget {
     throttledNanos = nowNanos - MEMORY_NANOS;
   }
 
-  /** Charges the iteration that ends at {@code nowNanos}. */
-  void recordIteration(long nowNanos) {
+  /**
+   * Charges the iteration that ends at {@code nowNanos}.
+   *
+   * @param hasWork whether work is waiting. A learned share may be out of date, so only the
+   *     declared quota delays such work
+   */
+  void recordIteration(long nowNanos, boolean hasWork) {
     if (learnedCores < 1) {
       double doublingCount = (double) (nowNanos - learnedNanos) / DOUBLING_NANOS;
       double grownCores = learnedCores * StrictMath.pow(2, doublingCount * doublingCount);
@@ -92,25 +101,21 @@ final class CpuBudget {
     }
     long cpuNanos = cpuClock.getAsLong();
     iterationCpuNanos = cpuNanos - updatedCpuNanos;
-    balanceNanos += cores * (double) (nowNanos - updatedNanos) - (double) iterationCpuNanos;
-    balanceNanos = Math.max(-cores * MAX_CYCLE_NANOS, Math.min(cores * BURST_NANOS, balanceNanos));
+    fillCores = hasWork && quotaCores < 1 ? quotaCores : cores;
+    isExempt = hasWork ? quotaCores == 1 : cores == 1;
+    balanceNanos += fillCores * (double) (nowNanos - updatedNanos) - (double) iterationCpuNanos;
+    balanceNanos = Math.max(-fillCores * MAX_CYCLE_NANOS, Math.min(fillCores * BURST_NANOS, balanceNanos));
     updatedNanos = nowNanos;
     updatedCpuNanos = cpuNanos;
   }
 
-  /**
-   * Returns how long the loop must sleep after the iteration that began at {@code wakeNanos}.
-   *
-   * @param hasWork whether work is waiting. A learned share may be out of date, so it delays such
-   *     work only if the declared quota explains it
-   */
-  long getSleepNanos(long wakeNanos, boolean hasWork) {
-    boolean isDeclared = quotaCores < 1 && cores > quotaCores / 2;
-    if (cores == 1 || balanceNanos >= 0 || (hasWork && !isDeclared)) {
+  /** Returns how long the loop must sleep after the iteration that began at {@code wakeNanos}. */
+  long getSleepNanos(long wakeNanos) {
+    if (isExempt || balanceNanos >= 0) {
       return 0;
     }
     return Math.max(
-        0, Math.min((long) (-balanceNanos / cores), wakeNanos + MAX_CYCLE_NANOS - updatedNanos));
+        0, Math.min((long) (-balanceNanos / fillCores), wakeNanos + MAX_CYCLE_NANOS - updatedNanos));
   }
 
   /** Records that the loop begins a sleep that {@link #getSleepNanos} has returned. */

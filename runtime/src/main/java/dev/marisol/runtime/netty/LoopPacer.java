@@ -89,9 +89,9 @@ public final class LoopPacer {
     if (budget == null) {
       return wait;
     }
-    budget.recordIteration(nowNanos);
+    budget.recordIteration(nowNanos, isUrgent);
     // After an iteration without events, a further sleep would only cause another such wake-up.
-    long sleepNanos = isUrgent || hasHandledEvents ? budget.getSleepNanos(wakeNanos, isUrgent) : 0;
+    long sleepNanos = isUrgent || hasHandledEvents ? budget.getSleepNanos(wakeNanos) : 0;
     if (sleepNanos == 0 || (wait == Wait.SLEEP && sleepNanos <= plannedWakeNanos - nowNanos)) {
       return wait;
     }

@@ -112,6 +112,26 @@ class CpuBudgetTest {
         .isEqualTo(LoopPacer.Wait.NONE);
   }
 
+  /** Other threads, such as the compiler, have taken a third of the quota for a while. */
+  @Test
+  void waitingWorkGetsTheDeclaredQuotaAlthoughLessWasLearned() {
+    kernel.setLimit(0.07, 0);
+    pacer.setPacing(true, 0.1);
+    runIterations(SECONDS.toNanos(2));
+    assertThat(pacer.getCpuShare()).isLessThan(0.08);
+    long startNanos = nowNanos;
+    for (int count = 0; count < 50; count++) {
+      cpuNanos += MILLISECONDS.toNanos(1);
+      nowNanos += MILLISECONDS.toNanos(1);
+      pacer.beginWait(nowNanos, /* hasWork= */ true, Long.MAX_VALUE);
+      nowNanos = pacer.getPlannedWakeNanos();
+      pacer.endWait(nowNanos);
+    }
+
+    assertThat((double) MILLISECONDS.toNanos(50) / (double) (nowNanos - startNanos))
+        .isBetween(0.09, 0.105);
+  }
+
   @Test
   void overloadedLoopSleepsBrieflyAndReportsLag() {
     requestCores = 0.1;
