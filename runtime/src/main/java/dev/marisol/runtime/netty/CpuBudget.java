@@ -104,7 +104,8 @@ final class CpuBudget {
     fillCores = hasWork && quotaCores < 1 ? quotaCores : cores;
     isExempt = hasWork ? quotaCores == 1 : cores == 1;
     balanceNanos += fillCores * (double) (nowNanos - updatedNanos) - (double) iterationCpuNanos;
-    balanceNanos = Math.max(-fillCores * MAX_CYCLE_NANOS, Math.min(fillCores * BURST_NANOS, balanceNanos));
+    balanceNanos =
+        Math.max(-fillCores * MAX_CYCLE_NANOS, Math.min(fillCores * BURST_NANOS, balanceNanos));
     updatedNanos = nowNanos;
     updatedCpuNanos = cpuNanos;
   }
@@ -115,7 +116,8 @@ final class CpuBudget {
       return 0;
     }
     return Math.max(
-        0, Math.min((long) (-balanceNanos / fillCores), wakeNanos + MAX_CYCLE_NANOS - updatedNanos));
+        0,
+        Math.min((long) (-balanceNanos / fillCores), wakeNanos + MAX_CYCLE_NANOS - updatedNanos));
   }
 
   /** Records that the loop begins a sleep that {@link #getSleepNanos} has returned. */

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import dev.marisol.testbed.run.JsonFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
@@ -38,7 +39,7 @@ class CpuShortageTest {
   }
 
   /**
-   * The chain of the stored incident 8100225. With the shipped costs, the wake-ups and pings of its
+   * The chain of the stored incident 8100225. With the costs of its recorded result, the wake-ups and pings of its
    * booking nodes fill their quota, and without pacing the first two seeds stay degraded.
    */
   @ParameterizedTest
@@ -59,9 +60,10 @@ class CpuShortageTest {
         """
             .formatted(seed);
 
+    CpuCosts costs = JsonFiles.readResource(CpuCosts.class, "/cpu-costs-of-stored-incidents.json");
     RunResult result =
         CheckedSimulation.runAndCheck(
-            yaml, "on", SimulationHooks.chargeCosts(CpuCosts.SHIPPED), outputDirectory);
+            yaml, "on", SimulationHooks.chargeCosts(costs), outputDirectory);
 
     assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
   }
