@@ -61,6 +61,35 @@ With the [resends](overdue-requests.md), a cycle of 15 ms gave 378,027 and 131,2
 - **Pacing the replication loop.** `store-cpu` lost 13,658 requests against 14,667, which is within its noise. Not kept.
 - **The first guess** was that a shorter slice is always safer. A slice costs several system calls whatever its length, so 0.15 ms wasted up to half of a small quota.
 
+## On real processes
+
+One gateway with `cpu: 0.1` got 1,000 requests/s over h2c, and twenty times that for 4 s. Refusing alone then takes most of its quota. The builds alternated on three cores of a busy host, and each figure is one run.
+
+| build | lost of about 80,000 | lost bookings | late failures |
+|---|--:|--:|--:|
+| The stall backoff | 61,895; 69,275; 63,543 | 0; 0; 0 | 22,549; 27,670; 13,056 |
+| Pacing, where a learned share of over half the quota also delayed waiting work | 73,534; 78,514 (invalid) | 32; 45 | 31,655; 26,717 |
+| **Pacing, where waiting work gets the whole quota** | 68,800 | 14 | 39,258 |
+
+In the second row the process used 0.08 cores, and answered no read for seconds: the compiler had lowered the learned share to about what the refusals need. The simulation had not shown that.
+Two more runs of the last row on shared cores were invalid, and lost 65,924 and 93,168.
+
+**So the simulated gain in overloads is not confirmed.** In this one case pacing is no better than the backoff, and may be worse. A milder overload, and nodes that are only near their quota, were not run on real processes.
+
+## New incidents
+
+The stored incidents 8101000 to 8101299, which nothing was tuned on, against the results of 0.4.0. The build also has the [resends](overdue-requests.md), the edge cache, cheaper HTTP/1.1 and new arrival streams,
+so the gain is that of all of them. It was measured before the change of the last row above, and before the CPU costs were calibrated again.
+
+| per incident | 0.4.0 | now | with uncooperative riders (157) |
+|---|--:|--:|--:|
+| Lost above the bound of 0.4.0 | 1,957 | 1,128 | 3,050 to 1,854 |
+| Lost bookings | 55.4 | 44.0 | 93.4 to 70.4 |
+| Late failures | 1,517 | 687 | 2,248 to 1,262 |
+| Incidents that break `shed_latency` | 48 | 29 | 26 to 15 |
+
+Of the 151 with no CPU limit, 4 break it, against 15. Of two sets of 100 small chains that are 65% to 85% busy and get one mild fault, 3 and 2 lose more than with controls off, by at most 67 requests.
+
 ## What the simulation leaves out
 
 A real thread's CPU clock omits the compiler's and the collector's threads. The simulation charges compilation to the loop, so a simulated loop sees it at once, and a real one only through its stalls.
@@ -73,6 +102,9 @@ A socket backlog that stood for longer was learned as that offset, so the node t
 No window now ends while the loop lags. The test is `TransitEstimatorTest.doesNotLearnTheStandingBacklogOfALaggingLoop`.
 
 ## Still open
+
+The next calibration raised the costs of a wake-up, a ping and a feed poll by 20% to 43%. With those, seed 8100225 is `degraded` again, and loses 9,598 requests instead of 344. Its quota was drawn for the earlier costs,
+and pacing cannot fit the pings and feed polls of its booking nodes into it. `nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink` keeps the earlier costs.
 
 Below about 0.03 cores, the pings and feed polls of a booking node fill its share by themselves, and compilation halves the rest. Seeds 8100041, 8100079 and 8100088 lose as much as before.
 Longer intervals for the pings of a throttled node were not tried.

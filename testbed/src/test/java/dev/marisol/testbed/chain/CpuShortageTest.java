@@ -1,11 +1,11 @@
 package dev.marisol.testbed.chain;
 
-import dev.marisol.testbed.run.JsonFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
@@ -39,8 +39,9 @@ class CpuShortageTest {
   }
 
   /**
-   * The chain of the stored incident 8100225. With the costs of its recorded result, the wake-ups and pings of its
-   * booking nodes fill their quota, and without pacing the first two seeds stay degraded.
+   * The chain of the stored incident 8100225. With the costs of its recorded result, the wake-ups
+   * and pings of its booking nodes fill their quota, and without pacing the first two seeds stay
+   * degraded.
    */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
