@@ -56,7 +56,8 @@ Over HTTP/2 on both sides, the first version took 21.4 µs where HAProxy took 11
 
 The final figures in docs/proxy.md are lower for HTTP/2, at 0.65 of HAProxy against about 0.8 here. They have a later gate and the lag compensation, and came from a host that was short of CPU. Both speed targets are missed.
 The p99 added by two earlier builds was 0.33 and 0.69 ms, and by the final one 0.73 to 2.8 ms, or up to 68 ms on a busy host. The benchmark pins the compiler and the collector to the proxy's core, which may explain it.
-In one run on a starved host, where the direct p99 was 10 ms, the proxy shed 39% of that healthy load. TLS, large bodies and several loops are tested for correctness, but not timed.
+In one run on a starved host, where the direct p99 was 10 ms, the proxy shed 39% of that healthy load. 
+Single samples on a busy host showed no large gap elsewhere. In µs of CPU beside HAProxy's: 52 and 89 for small bodies over TLS; for 1 MiB over TLS, 1,436 and 3,000 with HTTP/1.1, and 2,735 and 1,992 with HTTP/2; 46 and 42 on four loops. Handshakes were not timed.
 
 ## The proxy's own overload
 
