@@ -132,3 +132,6 @@ The three chains of [backlog-cost.md](backlog-cost.md#safe-loads-against-real-pr
 The costs are on the safe side for a light load: with the first calibration, the gateway of `TippingPointTest` collapsed at 0.16 cores, and real ones recovered at 0.12.
 
 Tests that compare with real runs of the earlier nodes keep the costs of those nodes. The chain's tests keep those of 0.4.0. Their CPU limits were chosen for those costs, so lower ones would make their overloads milder.
+
+One of them had used the shipped costs: `CpuShortageTest.nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink`. The new costs are higher for a nearly idle node, so its quotas are full before the fault, and all three
+seeds stay degraded with controls on. It now keeps the costs that it was written with. With those, its first seed is also degraded at 1.25 times the costs, so that weakness of the controls is open, and no test shows it.

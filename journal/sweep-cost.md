@@ -20,6 +20,14 @@ The counts follow from the search itself, and the seconds from one sweep with co
 | Without a stable point, complete only the two ends of the axis | 6 collapses, about 130 s | The same, for the points between two complete collapses |
 | The hidden capacity is resolved to 0.1% of the scenario's load | The search had spent 17 runs and 420 s between 25 and 64 requests/s, of 45,000 | A hidden capacity under 2.5% of the load has under 4% precision |
 
+## Result
+
+The default map took 997 CPU seconds and 222 runs with controls off, and 1,398 s and 200 runs with controls on, one sweep each. So the aim of 700 s is missed by a factor of 3.4.
+The earlier search was not run in full on this host. The last two changes, with the recalibration and huge pages, took controls off from 1,716 s to 997.
+
+With controls off the safe load is between 23,900 and 24,400 requests/s. `--all-seeds` on an axis from 19,000 to 27,000, whose points differ, gave 23,600 to 24,100. With controls on the whole axis is stable,
+and that is now most of the cost: about 130 complete runs of up to 1.7 million requests each.
+
 ## Not done
 
 | option | why not |
