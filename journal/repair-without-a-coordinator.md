@@ -46,3 +46,15 @@ All on real processes that shared three cores of a busy machine.
 | A replica with 5 million bookings is killed, at 200 requests/s of which half are bookings | It has recovered 21.3, 20.0 and 21.7 s after the delay, and no request failed |
 
 The learner first waited as long as a batch had taken including its own work, which gave 39.0, 37.0 and 33.5 s. The source is idle during that work, so only the round trip counts now.
+
+### Again, on cores of their own
+
+| run, with controls on | result |
+|---|---|
+| Each tier is doubled and halved, at 11,250 requests/s on 5 cores | None of 1,086,537 requests lost, and every promise holds |
+| Each of ten nodes is drained in turn | None of 1,300,409, and every promise holds |
+| Each replica of one shard is killed in turn, with a delay of 5 s | None of 618,472, and every promise holds |
+| Six hosts on loopback in three zones, at 4,500 requests/s on 8 cores, with a delay of 10 s. One zone is killed, and 35 s later one more host | Every shard serves, with gaps of at most 0.62 s. 123 of 404,897 requests are shed after the last kill, when half of the cache tier is gone. `shed_latency` fails for 41 attempts |
+| A replica with 5.09 million bookings is killed, at 1,000 requests/s of which half are bookings, on 4 cores | Rebuilt 22.9, 19.7 and 16.7 s after the delay. With a follower, no request failed. With the leader, in the first and third run, 33 and 29 failed for a client without retries; in the run that timed them, all at the kill |
+
+Each row but the last is one run. Directories with 20,000 bookings that each of the four releases wrote before a SIGKILL, with one and with three replicas, opened with every seat unchanged.

@@ -55,8 +55,10 @@ flush of all caches it lost 21,726 requests, against 21,223 without the change.
 A near cache may hold a quarter of the entries that the cache nodes report for its range, and keeps the highest report. During a move both
 nodes report the copied entries, so the quota would have risen with every step. It is now carried over in proportion to the node's share of the
 hashes, and reports are ignored for 1 s after a change of the cache tier. In one run on three hosts the near caches still ended 12% above the quarter
-after overlapping drains. That is one step of a slow start, an eighth, so a report must have reached a booking node before the new version did.
-A cache node now reports no count for 1 s after a sibling has copied to it, which does not depend on who has which version.
+after overlapping drains. The first guess was a report that reached a booking node before the new version, since 12% is one step of a slow start.
+So cache nodes hid their counts during a copy (the commit "Let hosts join at new addresses, keep resizes across restarts, and autoscale on several hosts"). A run then ended 30% above, and so did a simulation,
+which has no such delay. The cause was that a full near cache never shrank. A node that took over a sibling's keys filled its larger quota mostly with its own keys, and kept those when the sibling returned.
+It now removes its least read keys down to the quota at each change. Both the run and the simulation end at 4,205 entries for a quota of 4,200, where they had 5,471 and 5,475.
 
 ## Stopping a gateway
 

@@ -30,6 +30,9 @@ With a commit at each poll, that is 250 + 75 + 36 = 360 ms/s, or 1.8 µs per rid
 
 Reads stay at 8.0 ms. The replication loops wake 650 times a second where they woke 3,700. Only the standby shows the single write by itself, since its entries came in batches before.
 
+With a third of the chain's queries, as on three shards, the old version took 3.12 µs and the new one 1.85 and 2.25. The host was busier in those runs, and the new version also had other changes to the event loop.
+Its read p99 was 46 and 29 ms against 17, its booking p99 60 and 50 ms against 26, and 208 and 274 of 180,000 queries failed against 60. That difference was not traced.
+
 The batch is collected on the query loop, which polls anyway. [An earlier version](store-replication-cost.md) held every booking for 20 ms, which limited a sequential client and lost requests on slow disks.
 This one waits only above 700 bookings/s, with syncs under 8 ms and 128 ms of the deadline left, and a batch of 64 leaves at once. Below that rate, four simulations were bit-identical.
 
@@ -37,6 +40,7 @@ This one waits only above 700 bookings/s, with syncs under 8 ms and 128 ms of th
 
 A queued read was nine objects of 256 bytes in all. With 96,000 arrivals a second and a million queued, the collector took 113 ms/s, and a full collection 487 ms, which is longer than an election timeout.
 `JobQueue` keeps such a read as ten numbers in a reused chunk. Its admission ticket is still two objects.
+In one pair of runs, the collector fell from 105 to 46 ms/s, and the longest young pause from 130 to 37 ms.
 
 ## Not done
 

@@ -93,9 +93,20 @@ The first pacing test could not fail, because the test transport throttled only 
 ## Checks
 
 After the last of these fixes, none of 6,600 new seeds with three replicas and 4,400 with five failed. That was before the changes to the learner's wait and to [slow syncs](store-slow-syncs-out-of-phase.md).
-The schedule has no foreign directories and no duplicates of one generation: only the model and `ReplacementTest` combine those with replacements.
 
-`check` makes 28 searches in 60 s on three cores. After the fix of the witness in its gate, these larger bounds held too. The other bounds of `check deep` were last searched before it.
+A model tester that wrote none of this code later added three schedules: `FOREIGN_REPLACEMENT`, `DUPLICATE_REPLACEMENT` with two machines of one generation, and `BUSY`, whose leader commits in batches.
+Their first failures were all the tests' own: a copy taken during a replacement cannot start, and a superseded twin is no voter. `REPLACEMENT` failed in 2 of at most 4,000 new seeds.
+
+- **A shard that never started again.** Two learners of one member were committed in turn. The leader told the first that it was overtaken, and then lost its disk. The third replica knew only of the first, which had retired.
+  A learner now retires only once a majority has told it.
+- **A recovery that took just over 10 s**, while the shard needed a learner that the schedule kept cutting off. Each lost request costs a learner 2 s. That is not changed.
+
+After the fix, none of 20,000 new seeds failed: 2,500 of each of the four schedules with three replicas, and with five.
+
+The tester also looked for cases of the gate to delete, and found none. One machine repairs nothing by default, so it needs the exclusion. A shard without a leader cannot be repaired, so it needs
+a new machine under an old name, and with that the rules for duplicates.
+
+`check` makes 28 searches in 60 s on three cores. All 14 searches of `check deep` hold too, with up to 13.2 million states. Among them:
 
 | replicas | spares | terms | restarts | also | million states |
 |---|---|---|---|---|---|

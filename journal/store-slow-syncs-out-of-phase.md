@@ -36,7 +36,7 @@ With other draws, seed 1 lost 549 requests, and only 10 of 24 seeds lost nothing
 | The wait for a worker counts whole syncs | The phase is known while syncs follow each other. The worst phase was assumed | | |
 | With `coalescing`, an attempt joins the pending commit of its request | Each booking came three times, which filled the workers: 250 entries per sync | 24, and 60 of 60 | 0 |
 
-An attempt joins only once the first has left its worker, so a hedge still overtakes a slow service.
+Here an attempt joined only a commit of its own request id. It was [later extended](hedged-bookings.md) to every repeat of a booking that has a worker.
 
 The same draws showed that a partition of the whole shard broke `shed_latency` in 22 of 24 seeds. When the leader stepped down, its callers held their calls until their next search, which had backed off to over 100 ms.
 A step-down now restarts the search, and 24 of 24 pass.

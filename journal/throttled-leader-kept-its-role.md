@@ -20,3 +20,4 @@ With four, one of the five seeds lost 153 bookings.
 **Later.** The third stall was counted only when the tick's timer ran, after the backlog had been read, which took the leader another stall. It is now counted at the first request.
 Seeds that lose 50 bookings or more fell from 6 to 2 of 160. The loss is of retries that are denied after the handover, so it depends on the booking node's credit:
 once gateways answered reads from their own caches, it was 13 of 40. In that state, two stalls instead of three gave 2 of 30, and a handover that does not wait for its commits 6 of 30. Neither was kept.
+With credit for the gateways' answers, none of 30 seeds does.
