@@ -63,6 +63,11 @@ final class FailureBreaker {
     return hasMetTimeout && !isPollRoute();
   }
 
+  /** Returns whether the route has met its timeout many times in a row, and is not one of polls. */
+  boolean isUsuallyTimely() {
+    return isEstablished && !isPollRoute();
+  }
+
   boolean isPollRoute() {
     return pollCount == MIN_POLL_COUNT;
   }

@@ -94,6 +94,7 @@ final class LimitTrial {
 
   private boolean isRising;
   private boolean isStalled;
+  private boolean hasStalled;
 
   /** {@code recent} holds the requests since the delay began, in start order. */
   LimitTrial(int limit, int runningCount, List<Sample> recent, long nowNanos) {
@@ -126,6 +127,10 @@ final class LimitTrial {
   double getMaxLatencyNanos() {
     return (pendingShare * UNKNOWN_LATENCY_MARGIN + (1 - pendingShare) * KNOWN_LATENCY_MARGIN)
         * latencyNanos;
+  }
+
+  boolean hasStalled() {
+    return hasStalled;
   }
 
   /** Returns what happens to a request over the limit. */
@@ -174,6 +179,7 @@ final class LimitTrial {
     stallCheckNanos = nowNanos;
     List<Sample> all = selectMembers(series, group);
     isStalled = new RiseDetector(all, nowNanos).isStalled();
+    hasStalled |= isStalled;
     // A stall that has made requests overdue was no healthy slowdown, even once it has drained.
     isRising |= isStalled && all.stream().anyMatch(sample -> sample.isOverdue);
     long costNanos = EVALUATION_NANOS_PER_SAMPLE * (all.size() + withinLimit.size());

@@ -47,7 +47,7 @@ record RiseDetector(List<Sample> samples, long nowNanos) {
       boolean isPending = sample.outcome == Outcome.PENDING;
       double healthyNanos = sample.route.getHealthyShare() * sample.timeoutNanos;
       if (sample.hasDeadline
-          && sample.route.breaker.hasMetTimeout()
+          && sample.route.breaker.isUsuallyTimely()
           && healthyNanos < Math.min(ageNanos, sample.timeoutNanos)
           && isSlow(sample)) {
         boolean isMissed = sample.activeNanos > healthyNanos && (isPending || !sample.isUseful());

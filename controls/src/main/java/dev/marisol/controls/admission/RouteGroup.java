@@ -174,6 +174,15 @@ final class RouteGroup {
     }
     delayNanos = Math.max(isInTrial ? delayNanos : 0, totalAgeNanos / Math.max(1, delayedCount));
     for (RouteLoad route : candidates) {
+      // The stall of another route says nothing about a route that may be one of long polls.
+      if (trial != null
+          && trial.hasStalled()
+          && !route.breaker.isUsuallyTimely()
+          && candidates.stream()
+              .anyMatch(other -> other.group == this && other.breaker.isUsuallyTimely())) {
+        setMember(route, false);
+        continue;
+      }
       if (!isAvailable(route)) {
         continue;
       }
