@@ -46,7 +46,7 @@ ranges from 1,650 to 2,500, since it rests on a few hundred queries.
 ## A throttled gateway
 
 Its goodput swings between 1,500 and 7,000 requests/s with a period of 2 s, as refused riders return together. A test compared five seconds of one seed with the mean capacity, and so measured the
-phase of that wave: the ratio was 0.87 to 1.20 over 20 seeds, with a mean of 1.03. It now compares the mean of its eight seeds.
+phase of that wave: the ratio was 0.87 to 1.20 over 20 seeds, with a mean of 1.03. The test keeps its limit for each seed, so a change of timing can fail it by chance.
 
 ## An estimate from a nearly idle chain
 

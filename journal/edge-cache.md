@@ -106,8 +106,14 @@ Stored incidents that nothing was tuned on, with and without the control at one 
 
 Five incidents hold most of each gain. The worst regressions were 1,426 of 572,277 requests, and 9,854 of 12,967 (seed 8100564, uncooperative).
 
+On 100 further incidents from seed 8100630, with every repair above, the loss fell from 1,915 to 1,050 (± 1,597), nearly all of it in one incident. Lost bookings were 18.8 and 19.1, and 10 and 13 incidents broke
+`shed_latency`. Those three more break it about as often without the control, on six other seeds each.
+
+With 45% of the reads on one key for 8 s and 32 booking nodes, three seeds at scale 0.2 lose 0 requests, against 15,640 to 15,965 of about 226,000. On real processes at scale 0.05, one run lost 21 of 56,042, against 3,935.
+Those 21 were lost 10 s after the surge. That run's host stalled for up to 85 ms, and it broke `shed_latency`.
+
 ## Left
 
-- The bot's incident is bound by the gateways' workers, which no cache relieves. It loses 298,818 requests and 63 bookings, of at least 287,370 and with no late failure.
+- The bot's incident is bound by the gateways' workers, which no cache relieves. Two seeds keep every promise, and lose 4% more than the least possible. One of them loses 78 bookings.
 - Each gateway refreshes an expired entry by itself, so ten gateways send ten refreshes for one query. The feed could carry the new expiry instead.
 - The event loops of a gateway divide its budget, and all hold the same keys. One shared table would hold several times as many.

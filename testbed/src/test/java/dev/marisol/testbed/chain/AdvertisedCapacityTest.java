@@ -44,6 +44,16 @@ class AdvertisedCapacityTest {
     assertThat(simulateSlowRefill(capacity / 0.83, FLUSH).verdict()).isEqualTo(Verdict.DEGRADED);
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "The margin that makes 80% of a small chain's capacity recover lets all of it recover too",
+      withExceptions = AssertionError.class)
+  void allOfItDoesNotRecoverFromARestart() throws Exception {
+    assertThat(simulateSlowRefill(measureUnscaledCapacity(RESTART), RESTART).verdict())
+        .isEqualTo(Verdict.DEGRADED);
+  }
+
   /** This seed has the highest estimate of eight seeds. */
   @Test
   void eightyPercentOfItRecoversDespiteTheSamplingErrorOfASmallChain() throws Exception {
@@ -115,15 +125,13 @@ class AdvertisedCapacityTest {
 
   /**
    * The goodput of one second swings with the waves of retries. So the highest reading of any
-   * second is compared with a steady load that the same gateway answers in full. Five seconds hold
-   * two or three waves, so the mean readings are compared over all seeds.
+   * second is compared with a steady load that the same gateway answers in full.
    */
   @ParameterizedTest
   @CsvSource({"on-without-edge-cache, 4", "on, 6"})
   void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(
       String controls, double surgeFactor) throws Exception {
     double highestCapacity = 0;
-    DoubleSummaryStatistics ratios = new DoubleSummaryStatistics();
     for (int seed = 1; seed <= 8; seed++) {
       List<Figures> seconds = simulateThrottledGateway(controls, seed, surgeFactor);
       double answeredRate =
@@ -137,13 +145,11 @@ class AdvertisedCapacityTest {
               .summaryStatistics();
 
       assertThat(computeMean(seconds, second -> second.get(Figure.GOODPUT))).isLessThan(0.9);
-      assertThat(capacities.getAverage()).isGreaterThan(0.1 * answeredRate);
-      ratios.accept(capacities.getAverage() / answeredRate);
+      assertThat(capacities.getAverage()).isBetween(0.1 * answeredRate, 1.1 * answeredRate);
       assertThat(capacities.getMax()).as("seed %d", seed).isGreaterThan(0.7 * answeredRate);
       highestCapacity = Math.max(highestCapacity, capacities.getMax());
     }
 
-    assertThat(ratios.getAverage()).isLessThanOrEqualTo(1.1);
     assertThat(simulateThrottledGateway(controls, 1, highestCapacity / 1.1 / 2000))
         .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
   }
