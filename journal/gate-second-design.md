@@ -65,6 +65,21 @@ With 6% of the timeout left for the service, a run that was short of CPU answere
 I did not build two alternatives. Holding every request of a route with a known bottleneck would match a tuned HAProxy in the lock, but loses (2L − T) of arrivals when such a route's dependency slows to L.
 Serving the newest request first keeps latency low, but saves only the spare capacity's share of the queue.
 
+## Behind the proxy
+
+A second stack, in Python, has 20 workers of 40 ms and no cache or retries. It gets 350 requests/s with a 1 s timeout. These are lost requests in single runs, before the fifth of the timeout was reserved.
+The runs of HAProxy were invalid because the host was short of CPU, so they are only a guide.
+
+| incident | the proxy | the best of two HAProxy configurations |
+|---|--:|--:|
+| A 4 s lock | 1,254 | 1,231 |
+| Four times slower for 8 s | 1,794 | 1,739 |
+| Three times the load for 6 s | 3,234 | 3,095 |
+| A dependency of every request takes 450 ms | 9 | 2,295, one configuration |
+
+Undeclared long polls lost 82 of 1,069 on the ticket shop. The first ones share the route of unlearned paths, which had been fast, so it stalled and its group held the polls' own route too.
+A stall now limits only routes that usually meet their timeout. In 24 simulated bursts of 500 polls, the runs with sheds fell from 14 to 3.
+
 ## Wrong guesses
 
 - **A CUSUM over ages is a valid test.** With a margin on one group, the two modes of a bimodal service each look like evidence. 37% of the healthy services shed.
