@@ -78,7 +78,7 @@ The runs of HAProxy were invalid because the host was short of CPU, so they are 
 | A dependency of every request takes 450 ms | 9 | 2,295, one configuration |
 
 Undeclared long polls lost 82 of 1,069 on the ticket shop. The first ones share the route of unlearned paths, which had been fast, so it stalled and its group held the polls' own route too.
-A stall now limits only routes that usually meet their timeout. In 24 simulated bursts of 500 polls, the runs with sheds fell from 14 to 3.
+A stall now limits only routes that usually meet their timeout. In 24 simulated bursts of 500 polls, the runs with sheds fell from 14 to 3, and the ticket shop lost 0 of 1,143.
 
 ## Wrong guesses
 
