@@ -46,6 +46,19 @@ class CpuShortageTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink(int seed) throws Exception {
+    assertNodesAtTheirQuotaRecover(
+        seed, JsonFiles.readResource(CpuCosts.class, "/cpu-costs-of-stored-incidents.json"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With the shipped costs, pacing cannot fit pings and feed polls into the quota",
+      withExceptions = AssertionError.class)
+  void nodesAtTheirQuotaRecoverWithTheShippedCosts() throws Exception {
+    assertNodesAtTheirQuotaRecover(1, CpuCosts.SHIPPED);
+  }
+
+  private void assertNodesAtTheirQuotaRecover(int seed, CpuCosts costs) throws Exception {
     String yaml =
         """
         seed: %d
@@ -61,7 +74,6 @@ class CpuShortageTest {
         """
             .formatted(seed);
 
-    CpuCosts costs = JsonFiles.readResource(CpuCosts.class, "/cpu-costs-of-stored-incidents.json");
     RunResult result =
         CheckedSimulation.runAndCheck(
             yaml, "on", SimulationHooks.chargeCosts(costs), outputDirectory);
