@@ -12,3 +12,6 @@ as of store format version 3, so it survives restarts and snapshots. A first ver
 **Tests.** `BookingOutcomeTest.requestThatWasRetriedWithinTheChainGetsCreated`, and `BookingCreatorTest` for a new leader, a restart and snapshots.
 
 **Cost.** 8 bytes per booking between nodes, in memory and on disk, so a full shard holds 7% to 14% fewer bookings. Those of earlier releases keep their size.
+
+**Shared replies.** Letting a repeat [share the reply](hedged-bookings.md) of an open booking brought the bug back in one case, which a model tester found by reading. The creator's retry joined a rider's hedge, which
+found the booking and so gave both a 200. Only the ledger knows the creator, so such a repeat is now executed after all. `OpenBookingsTest` has the case.

@@ -102,7 +102,19 @@ final class LeaderQueries {
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ true);
-    if (request instanceof BookSeat booking && openBookings.tryJoinBooking(booking, responder)) {
+    if (request instanceof BookSeat booking
+        && openBookings.tryJoinBooking(
+            booking,
+            responder,
+            () -> queryLoop.execute(() -> executeQuery(request, context, responder)))) {
+      return;
+    }
+    executeQuery(request, context, responder);
+  }
+
+  private void executeQuery(RiderRequest request, RequestContext context, Responder responder) {
+    if (redirect != null) {
+      responder.reply(redirect);
       return;
     }
     Query query = new Query(request, context, responder, barrier.getNextRound());

@@ -18,11 +18,16 @@ final class OpenBookings {
   /** By the booking without its request id, which differs between a rider's attempts. */
   private final Map<BookSeat, OpenBooking> bookings = new HashMap<>();
 
-  /** Returns whether an equal booking is open, whose reply {@code responder} will then get. */
-  boolean tryJoinBooking(BookSeat booking, Responder responder) {
+  /**
+   * Returns whether an equal booking is open, whose reply {@code responder} will then get.
+   *
+   * @param execution runs instead if the open booking is of another request and finds that the
+   *     booking exists, since the request of {@code booking} may be the one that created it
+   */
+  boolean tryJoinBooking(BookSeat booking, Responder responder, Runnable execution) {
     OpenBooking open = bookings.get(booking.withRequestId(BookSeat.NO_REQUEST_ID));
     if (open != null) {
-      open.addRepeat(booking.requestId(), responder);
+      open.addRepeat(booking.requestId(), responder, execution);
     }
     return open != null;
   }
@@ -34,7 +39,8 @@ final class OpenBookings {
     return bookings.putIfAbsent(key, open) == null ? open : responder;
   }
 
-  private record Repeat(long requestId, Responder responder, @Nullable Repeat earlier) {}
+  private record Repeat(
+      long requestId, Responder responder, Runnable execution, @Nullable Repeat earlier) {}
 
   private final class OpenBooking implements Responder {
     private final BookSeat key;
@@ -48,8 +54,8 @@ final class OpenBookings {
       this.responder = responder;
     }
 
-    void addRepeat(long repeatRequestId, Responder repeatResponder) {
-      latestRepeat = new Repeat(repeatRequestId, repeatResponder, latestRepeat);
+    void addRepeat(long repeatRequestId, Responder repeatResponder, Runnable execution) {
+      latestRepeat = new Repeat(repeatRequestId, repeatResponder, execution, latestRepeat);
     }
 
     @Override
@@ -59,7 +65,15 @@ final class OpenBookings {
       for (Repeat repeat = latestRepeat; repeat != null; repeat = repeat.earlier()) {
         boolean isSameRequest =
             repeat.requestId() == requestId && requestId != BookSeat.NO_REQUEST_ID;
-        repeat.responder().reply(isSameRequest ? reply : toRepeatReply(reply));
+        if (isSameRequest) {
+          repeat.responder().reply(reply);
+        } else if (repeat.requestId() != BookSeat.NO_REQUEST_ID
+            && reply instanceof BookingResult result
+            && result.status() == Status.EXISTING) {
+          repeat.execution().run();
+        } else {
+          repeat.responder().reply(toRepeatReply(reply));
+        }
       }
     }
   }

@@ -19,13 +19,29 @@ class OpenBookingsTest {
 
   private final OpenBookings bookings = new OpenBookings();
   private final List<Message> replies = new ArrayList<>();
+  private final List<BookSeat> executedRepeats = new ArrayList<>();
+
+  private boolean tryJoinBooking(BookSeat booking) {
+    return bookings.tryJoinBooking(booking, replies::add, () -> executedRepeats.add(booking));
+  }
+
+  /** Request 1 may have created the booking that the rider's hedge, request 2, then finds. */
+  @Test
+  void repeatOfAnotherRequestIsExecutedIfTheBookingExisted() {
+    Responder hedge = bookings.openBooking(BOOKING.withRequestId(2), replies::add);
+    assertThat(tryJoinBooking(BOOKING.withRequestId(1))).isTrue();
+    hedge.reply(new BookingResult(Status.EXISTING, 3, 42));
+
+    assertThat(replies).containsExactly(new BookingResult(Status.EXISTING, 3, 42));
+    assertThat(executedRepeats).containsExactly(BOOKING.withRequestId(1));
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 1, CREATED", "1, 2, EXISTING", "0, 0, EXISTING"})
   void repeatIsCreatedOnlyIfItBelongsToTheSameRequest(
       long firstId, long repeatId, Status expected) {
     Responder first = bookings.openBooking(BOOKING.withRequestId(firstId), replies::add);
-    assertThat(bookings.tryJoinBooking(BOOKING.withRequestId(repeatId), replies::add)).isTrue();
+    assertThat(tryJoinBooking(BOOKING.withRequestId(repeatId))).isTrue();
     first.reply(new BookingResult(Status.CREATED, 3, 42));
 
     assertThat(replies)
@@ -36,19 +52,19 @@ class OpenBookingsTest {
   @Test
   void refusalReachesEveryRepeatAndEndsTheSharing() {
     Responder first = bookings.openBooking(BOOKING, replies::add);
-    assertThat(bookings.tryJoinBooking(BOOKING, replies::add)).isTrue();
-    assertThat(bookings.tryJoinBooking(BOOKING, replies::add)).isTrue();
+    assertThat(tryJoinBooking(BOOKING)).isTrue();
+    assertThat(tryJoinBooking(BOOKING)).isTrue();
     first.reply(Refusal.OUTCOME_UNKNOWN);
 
     assertThat(replies).hasSize(3).containsOnly(Refusal.OUTCOME_UNKNOWN);
-    assertThat(bookings.tryJoinBooking(BOOKING, replies::add)).isFalse();
+    assertThat(tryJoinBooking(BOOKING)).isFalse();
   }
 
   @Test
   void reusedBookingIdWithOtherParametersIsExecutedByItself() {
     bookings.openBooking(BOOKING, replies::add);
 
-    assertThat(bookings.tryJoinBooking(new BookSeat(7, "id", 43, 3), replies::add)).isFalse();
-    assertThat(bookings.tryJoinBooking(new BookSeat(7, "id", 42, 4), replies::add)).isFalse();
+    assertThat(tryJoinBooking(new BookSeat(7, "id", 43, 3))).isFalse();
+    assertThat(tryJoinBooking(new BookSeat(7, "id", 42, 4))).isFalse();
   }
 }
