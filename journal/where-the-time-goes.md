@@ -104,3 +104,21 @@ The default job on the same kind of machine, alternating with 0.4.0, three runs 
 | Typical request, and slowest 1%, controls on | 3.0–3.2, 20.5–21.6 ms | 2.8, 20.4–20.5 ms |
 
 Only the generators' cost changed clearly. The order of the work above stands.
+
+## With flat waiting state, the edge cache and the new warm-up (10c7439c)
+
+The default job on 32 EPYC vCPUs, alternating with 0.4.0, three runs each. All six gave both verdicts, and controls on lost nothing.
+
+| | 0.4.0 | 10c7439c |
+|---|--:|--:|
+| Whole command, against a limit of 95 s | 130.0–132.9 s | 116.4–117.5 s |
+| Start | 5.7–7.0 | 3.1–3.3 |
+| Warm-up | 15.0 | 7.9–8.0 |
+| Measured | 99.3–99.5 | 96.4 |
+| Drain; read-back | 2.1–3.1; 1.7–1.9 | 2.0; 1.2–1.4 |
+| CPU of the whole command | 1,501–1,639 s | 1,145–1,197 s |
+| Nodes in the collapse, at 90 s | 5.2–5.9 cores, 20.8–22.0 GiB | 3.0–3.3 cores, 6.6 GiB |
+| Nodes before the trigger, controls on | 67–72 µs per request | 67–70 µs |
+| Slowest 1% before the trigger, controls on | 20.6–21.4 ms | 19.6–19.7 ms |
+
+**At 45,000 requests/s a healthy request is no cheaper.** Its cost is the wake-ups of 43 lightly loaded processes, which none of these changes touched. The gains are in the collapse, and at high rates.
