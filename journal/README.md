@@ -7,7 +7,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 | topic | read first |
 |---|---|
 | The testbed as a whole | [One set of service classes for processes and simulation](runtime-seam.md); [Controls off: making the baseline honest](baseline.md); [What was taken from prior work](prior-work.md); [One fault model for both runtimes](fault-model.md); [Starting a run in the steady state](steady-start.md); [Riders that share no state](independent-riders.md); [Audit with a separate client and checker](audit.md); [Tuning the peer presets](peer-tuning.md); [Tests on all cores](fast-tests.md) |
-| Speed and cost | [Where the time goes](where-the-time-goes.md); [The cost of a run](cost-of-a-run.md); [Event loop batching](event-loop-batching.md); [JVM options](jvm-options.md); [Keeping the generator on schedule](load-generator.md); [Simulation speed](simulation-speed.md); [HTTP/2 and the cost of a wake-up](http2.md); [The warm-up, and the time around the measured period](warm-up.md); [The path of a request between nodes](rpc-request-path.md); [The cost of a read in the caches](read-path.md) |
+| Speed and cost | [Where the time goes](where-the-time-goes.md); [The cost of a run](cost-of-a-run.md); [Event loop batching](event-loop-batching.md); [JVM options](jvm-options.md); [Keeping the generator on schedule](load-generator.md); [Simulation speed](simulation-speed.md); [HTTP/2 and the cost of a wake-up](http2.md); [The warm-up, and the time around the measured period](warm-up.md); [The path of a request between nodes](rpc-request-path.md); [The cost of a read in the caches](read-path.md); [A million requests/s on one machine](million-requests.md) |
 | Admission and shedding in the chain | [Admission: decide on arrival, from predicted queue delay](admission.md); [Admission for an event loop](event-loop-admission.md); [What capacity to advertise](advertised-capacity.md); [Which loss in random incidents is avoidable](avoidable-loss.md); [Losses that another rule would avoid, and why each stays](loss-that-the-controls-accept.md); [Switching controls in a collapse](rescue.md); [What each rule of admission is worth](admission-ablation.md); [A loop paces itself under its share of the CPU](cpu-pacing.md); [A request that is too old to refuse is sent again](overdue-requests.md) |
 | Retries, failover and the bound on store attempts | [One client stack, and the rules that earn a place in it](client-stack.md); [The bound on store attempts: check the windows, not a bank of credit](amplification-bound.md); [Failover: hold, hedge, and never probe with requests](failover.md); [Partial failures: judge nodes against their siblings, and fail over at the rider](partial-failures.md); [Deferred resends: probe with a budget, and keep one for the end](deferred-resends.md) |
 | The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [The edge cache](edge-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |

@@ -122,3 +122,5 @@ The default job on 32 EPYC vCPUs, alternating with 0.4.0, three runs each. All s
 | Slowest 1% before the trigger, controls on | 20.6–21.4 ms | 19.6–19.7 ms |
 
 **At 45,000 requests/s a healthy request is no cheaper.** Its cost is the wake-ups of 43 lightly loaded processes, which none of these changes touched. The gains are in the collapse, and at high rates.
+
+In the measured period with controls off, Java code fell from 3.3–3.6 cores to 2.6–2.8, and collection from 1.3–2.0 to 0.1. [million-requests.md](million-requests.md) has the profile at 1,000,000 requests/s.
