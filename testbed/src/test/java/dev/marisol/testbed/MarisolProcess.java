@@ -21,7 +21,8 @@ public final class MarisolProcess implements AutoCloseable {
 
   /** Starts the command, with its output in a new file in {@code temporaryDirectory}. */
   public MarisolProcess(Path temporaryDirectory, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>();
+    // A build that a script started in the background ignores SIGINT, and so would the command.
+    List<String> command = new ArrayList<>(List.of("env", "--default-signal=INT"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
