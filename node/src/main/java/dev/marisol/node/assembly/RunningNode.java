@@ -15,6 +15,7 @@ import dev.marisol.services.call.RecentReplies;
 import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
@@ -95,7 +96,8 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
-  public void handle(Message request, RequestContext context, Responder responder) {
+  public void handle(Message message, RequestContext context, Responder responder) {
+    Message request = ClientRequest.removeClient(message);
     if (tier == Tier.STORE && request instanceof RiderRequest) {
       // Every query counts toward the bound on amplification, whatever becomes of it.
       metrics.increment(Metric.STORE_ARRIVALS);
@@ -134,7 +136,8 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
-  public void handleWithoutQueue(Message request, RequestContext context, Responder responder) {
+  public void handleWithoutQueue(Message message, RequestContext context, Responder responder) {
+    Message request = ClientRequest.removeClient(message);
     if (admission != null && context.isRetry()) {
       admission.recordRetry();
     }

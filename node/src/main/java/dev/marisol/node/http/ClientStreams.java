@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.ClientRequest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class ClientStreams {
       doubleCapacity();
     }
     int slot = getSlot(nextId);
-    requests[slot] = call.message();
+    requests[slot] = ClientRequest.removeClient(call.message());
     callIds[slot] = call.callId();
     expiryNanos[slot] = call.sentAtNanos() + call.timeoutNanos();
     statusCodes[slot] = 0;

@@ -30,6 +30,8 @@ record HeaderField(
     TIMEOUT(false),
     SENT(false),
     RETRY(false),
+    CLIENT(false),
+    TICKET(false),
     CONTENT_LENGTH(false),
     EXPECT(false),
     TE(false),
@@ -53,6 +55,8 @@ record HeaderField(
           Map.entry(RequestCodec.TIMEOUT_HEADER.toString(), Name.TIMEOUT),
           Map.entry(RequestCodec.SENT_HEADER.toString(), Name.SENT),
           Map.entry(RequestCodec.RETRY_HEADER.toString(), Name.RETRY),
+          Map.entry(RequestCodec.CLIENT_HEADER.toString(), Name.CLIENT),
+          Map.entry(RequestCodec.TICKET_HEADER.toString(), Name.TICKET),
           Map.entry("content-length", Name.CONTENT_LENGTH),
           Map.entry("expect", Name.EXPECT),
           Map.entry("te", Name.TE));

@@ -430,6 +430,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
         request.headers().get(RequestCodec.TIMEOUT_HEADER),
         request.headers().get(RequestCodec.SENT_HEADER),
         request.headers().get(RequestCodec.RETRY_HEADER),
+        request.headers().get(RequestCodec.CLIENT_HEADER),
+        request.headers().get(RequestCodec.TICKET_HEADER),
         Request.NO_BODY);
   }
 

@@ -12,6 +12,7 @@ import dev.marisol.runtime.netty.ConnectionLifecycle;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -155,14 +156,16 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
       return;
     }
     int streamId = openStreams.open(call);
-    byte[] body = RequestCodec.encodeBody(call.message());
+    Message message = ClientRequest.removeClient(call.message());
+    byte[] body = RequestCodec.encodeBody(message);
     requestEncoder.writeFrame(
         batcher.getBuffer(),
         streamId,
-        requestCodec.formatPath(call.message()),
+        requestCodec.formatPath(message),
         RequestCodec.toSentMillis(call.sentAtNanos()),
         ResponseCodec.roundUpToMillis(call.timeoutNanos()),
         call.retry(),
+        call.message() instanceof ClientRequest client ? client : null,
         body.length > 0);
     if (body.length == 0) {
       streams.recordWholeStream(streamId, 0);

@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.marisol.controls.fairness.ClientIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -34,6 +35,8 @@ final class PlainGetParser {
   private final Value timeoutMillis = new Value();
   private final Value sentMillis = new Value();
   private final Value retryAttempt = new Value();
+  private final Value clientId = new Value();
+  private final Value ticket = new Value();
 
   /** The range of a header's first value in {@link #text}. */
   private final class Value {
@@ -70,6 +73,8 @@ final class PlainGetParser {
         timeoutMillis.copyValue(),
         sentMillis.copyValue(),
         retryAttempt.copyValue(),
+        clientId.copyValue(),
+        ticket.copyValue(),
         Request.NO_BODY);
   }
 
@@ -83,8 +88,14 @@ final class PlainGetParser {
     long sent = sentMillis.parseNumber();
     long retry = retryAttempt.parseNumber();
     return PlainRead.areValid(key, timeout, sent, retry)
-        ? new PlainRead(key, timeout, sent, retry > 0)
+        ? new PlainRead(key, timeout, sent, retry > 0, hashClientId(), ticket.copyValue())
         : null;
+  }
+
+  private long hashClientId() {
+    return clientId.start == 0
+        ? ClientIds.ANONYMOUS
+        : ClientIds.hashBytes(text, clientId.start, clientId.end);
   }
 
   private boolean tryScanRequest(ByteBuf input) {
@@ -95,6 +106,8 @@ final class PlainGetParser {
     timeoutMillis.start = 0;
     sentMillis.start = 0;
     retryAttempt.start = 0;
+    clientId.start = 0;
+    ticket.start = 0;
     if (!trySkipText(LINE_PREFIX)) {
       return false;
     }
@@ -131,6 +144,10 @@ final class PlainGetParser {
       sentMillis.setIfAbsent(valueStart, valueEnd);
     } else if (matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
       retryAttempt.setIfAbsent(valueStart, valueEnd);
+    } else if (matchesToken(nameStart, nameEnd, RequestCodec.CLIENT_HEADER)) {
+      clientId.setIfAbsent(valueStart, valueEnd);
+    } else if (matchesToken(nameStart, nameEnd, RequestCodec.TICKET_HEADER)) {
+      ticket.setIfAbsent(valueStart, valueEnd);
     } else if (matchesToken(nameStart, nameEnd, HttpHeaderNames.CONNECTION)) {
       return matchesToken(valueStart, valueEnd, HttpHeaderValues.KEEP_ALIVE);
     }

@@ -1,5 +1,8 @@
 package dev.marisol.node.http;
 
+import dev.marisol.controls.fairness.ClientIds;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A valid GET of an availability, without a query or a body. Nearly all requests are such reads, so
  * both HTTP versions parse them from bytes, and keep no {@link Request} or stream for them. See
@@ -7,8 +10,16 @@ package dev.marisol.node.http;
  *
  * @param timeoutMillis the value of {@code Request-Timeout-Ms}, or {@link #ABSENT}
  * @param sentMillis the value of {@code Request-Sent-Ms}, or {@link #ABSENT}
+ * @param clientId the hash of {@code Client-Id}, or {@link ClientIds#ANONYMOUS}
+ * @param ticket the value of {@code Queue-Ticket}
  */
-record PlainRead(int key, long timeoutMillis, long sentMillis, boolean isRetry) {
+record PlainRead(
+    int key,
+    long timeoutMillis,
+    long sentMillis,
+    boolean isRetry,
+    long clientId,
+    @Nullable CharSequence ticket) {
   /** The value of a header that the request does not have. */
   static final long ABSENT = -1;
 

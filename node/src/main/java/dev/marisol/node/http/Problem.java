@@ -71,7 +71,7 @@ public enum Problem {
         addHeader(HttpHeaderNames.ALLOW, allowedMethods));
   }
 
-  private static Map<AsciiString, CharSequence> addHeader(AsciiString name, CharSequence value) {
+  static Map<AsciiString, CharSequence> addHeader(AsciiString name, CharSequence value) {
     Map<AsciiString, CharSequence> headers = new HashMap<>(HEADERS);
     headers.put(name, value);
     return Map.copyOf(headers);

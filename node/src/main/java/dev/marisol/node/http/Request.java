@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis the value of {@code Request-Timeout-Ms}
  * @param sentMillis the value of {@code Request-Sent-Ms}
  * @param retryAttempt the value of {@code Retry-Attempt}
+ * @param clientId the value of {@code Client-Id}
+ * @param ticket the value of {@code Queue-Ticket}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and not copied on the request path.
 public record Request(
@@ -22,6 +24,8 @@ public record Request(
     @Nullable CharSequence timeoutMillis,
     @Nullable CharSequence sentMillis,
     @Nullable CharSequence retryAttempt,
+    @Nullable CharSequence clientId,
+    @Nullable CharSequence ticket,
     byte[] body) {
 
   static final byte[] NO_BODY = {};
@@ -55,6 +59,12 @@ public record Request(
     if (retryAttempt != null) {
       action.accept(RequestCodec.RETRY_HEADER, retryAttempt);
     }
+    if (clientId != null) {
+      action.accept(RequestCodec.CLIENT_HEADER, clientId);
+    }
+    if (ticket != null) {
+      action.accept(RequestCodec.TICKET_HEADER, ticket);
+    }
     if (body.length > 0) {
       action.accept(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     }
@@ -67,6 +77,8 @@ public record Request(
         + getLength(timeoutMillis)
         + getLength(sentMillis)
         + getLength(retryAttempt)
+        + getLength(clientId)
+        + getLength(ticket)
         + body.length;
   }
 
@@ -75,6 +87,7 @@ public record Request(
   }
 
   Request withBody(byte[] newBody) {
-    return new Request(method, target, timeoutMillis, sentMillis, retryAttempt, newBody);
+    return new Request(
+        method, target, timeoutMillis, sentMillis, retryAttempt, clientId, ticket, newBody);
   }
 }

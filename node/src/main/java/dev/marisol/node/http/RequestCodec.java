@@ -10,7 +10,9 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -24,12 +26,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the rider API's HTTP requests and protocol messages. */
 final class RequestCodec {
   static final AsciiString TIMEOUT_HEADER = AsciiString.cached("request-timeout-ms");
   static final AsciiString SENT_HEADER = AsciiString.cached("request-sent-ms");
   static final AsciiString RETRY_HEADER = AsciiString.cached("retry-attempt");
+  static final AsciiString CLIENT_HEADER = AsciiString.cached("client-id");
+  static final AsciiString TICKET_HEADER = AsciiString.cached("queue-ticket");
 
   static final String RETRY_VALUE = "1";
   static final String HEALTH_PATH = "/healthz";
@@ -60,7 +65,9 @@ final class RequestCodec {
     this.shadowTrains = shadowTrains;
   }
 
-  Request encode(Message message, long sentAtNanos, long timeoutNanos, boolean isRetry) {
+  Request encode(Message sent, long sentAtNanos, long timeoutNanos, boolean isRetry) {
+    Message message = ClientRequest.removeClient(sent);
+    ClientRequest client = sent instanceof ClientRequest identified ? identified : null;
     byte[] body = encodeBody(message);
     return new Request(
         body.length > 0 ? "PUT" : "GET",
@@ -68,7 +75,21 @@ final class RequestCodec {
         Long.toString(ResponseCodec.roundUpToMillis(timeoutNanos)),
         Long.toString(toSentMillis(sentAtNanos)),
         isRetry ? RETRY_VALUE : null,
+        client == null ? null : Long.toString(toClientNumber(client.clientId())),
+        client == null ? null : client.ticket(),
         body);
+  }
+
+  /** Returns the value of {@code Client-Id}, which is not negative. */
+  static long toClientNumber(long clientId) {
+    return clientId & Long.MAX_VALUE;
+  }
+
+  /** Adds the client to a rider's request, unless {@code clientId} is anonymous. */
+  static Message addClient(Message message, long clientId, @Nullable CharSequence ticket) {
+    return clientId != ClientIds.ANONYMOUS && message instanceof RiderRequest request
+        ? new ClientRequest(request, clientId, ticket == null ? null : ticket.toString())
+        : message;
   }
 
   /** Returns the value of {@code Request-Sent-Ms}. */

@@ -4,12 +4,14 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_S
 import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.marisol.services.protocol.ClientRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the HEADERS frames of one connection's rider requests (RFC 7541). Each header other than
@@ -27,6 +29,8 @@ final class RequestFrameEncoder {
   private static final int STATIC_ENTRY_COUNT = 61;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
+  static final int MAX_TICKET_LENGTH = 128;
+
   /** Holds every field as a literal, with a host name of 255 bytes and the longest valid path. */
   private static final int MAX_FRAME_BYTES = 1024;
 
@@ -37,6 +41,8 @@ final class RequestFrameEncoder {
   private final Field timeout = new Field(RequestCodec.TIMEOUT_HEADER, "");
   private final Field sent = new Field(RequestCodec.SENT_HEADER, "");
   private final Field retry = new Field(RequestCodec.RETRY_HEADER, RequestCodec.RETRY_VALUE);
+  private final Field clientId = new Field(RequestCodec.CLIENT_HEADER, "");
+  private final Field ticket = new Field(RequestCodec.TICKET_HEADER, "");
   private final Field contentType =
       new Field(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
   private int maxTableBytes = DEFAULT_HEADER_TABLE_SIZE;
@@ -64,6 +70,7 @@ final class RequestFrameEncoder {
       long sentMillis,
       long timeoutMillis,
       boolean isRetry,
+      @Nullable ClientRequest client,
       boolean hasBody) {
     frame.position(FRAME_HEADER_LENGTH);
     if (isSizeUpdateDue) {
@@ -77,11 +84,14 @@ final class RequestFrameEncoder {
     writeInteger(INDEXED, 7, HTTP_SCHEME_INDEX);
     authority.write();
     writeInteger(0, 4, PATH_INDEX);
-    writePath(path);
+    writeText(path);
     timeout.writeNumber(timeoutMillis);
     sent.writeNumber(sentMillis);
     if (isRetry) {
       retry.write();
+    }
+    if (client != null) {
+      writeClient(client);
     }
     if (hasBody) {
       contentType.write();
@@ -102,12 +112,32 @@ final class RequestFrameEncoder {
     addedByteCount += DEFAULT_HEADER_TABLE_SIZE;
   }
 
-  private void writePath(CharSequence path) {
-    int length = path.length();
+  private void writeClient(ClientRequest client) {
+    long number = RequestCodec.toClientNumber(client.clientId());
+    if (clientId.tryWriteName()) {
+      int digitCount = Digits.countDigits(number);
+      writeInteger(0, 7, digitCount);
+      Digits.writeDigits(frameBytes, frame.position(), digitCount, number);
+      frame.position(frame.position() + digitCount);
+    } else {
+      clientId.addEntry(Long.toString(number));
+    }
+    if (client.ticket() == null) {
+      return;
+    }
+    if (ticket.tryWriteName()) {
+      writeText(client.ticket());
+    } else {
+      ticket.addEntry(client.ticket());
+    }
+  }
+
+  private void writeText(CharSequence text) {
+    int length = text.length();
     writeInteger(0, 7, length);
     int start = frame.position();
     for (int index = 0; index < length; index++) {
-      frameBytes[start + index] = (byte) path.charAt(index);
+      frameBytes[start + index] = (byte) text.charAt(index);
     }
     frame.position(start + length);
   }
@@ -159,9 +189,26 @@ final class RequestFrameEncoder {
         write();
       } else {
         number = newNumber;
-        value = Long.toString(newNumber).getBytes(ISO_8859_1);
-        addEntry();
+        addEntry(Long.toString(newNumber));
       }
+    }
+
+    /**
+     * Begins a literal that is not added to the table, whose value the caller must write. Writes
+     * nothing and returns false if no entry has this name.
+     */
+    boolean tryWriteName() {
+      int nameIndex = findIndex();
+      if (nameIndex > 0) {
+        writeInteger(0, 4, nameIndex);
+      }
+      return nameIndex > 0;
+    }
+
+    /** Writes this header with {@code newValue}, and adds it to the table. */
+    void addEntry(String newValue) {
+      value = newValue.getBytes(ISO_8859_1);
+      addEntry();
     }
 
     /** Returns 0 if the entry was evicted: the table keeps the newest entries that fit in it. */

@@ -3,6 +3,7 @@ package dev.marisol.node.http;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.node.http.HeaderField.Name;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -96,6 +97,18 @@ final class RequestHeaders {
     return hasHeader(Name.RETRY) && value.length > 0 && value[0] != '0';
   }
 
+  /** Returns the hash of {@code Client-Id}, or {@link ClientIds#ANONYMOUS}. */
+  long hashClientId() {
+    byte[] value = values[Name.CLIENT.ordinal()];
+    return hasHeader(Name.CLIENT)
+        ? ClientIds.hashBytes(value, 0, value.length)
+        : ClientIds.ANONYMOUS;
+  }
+
+  @Nullable CharSequence findTicket() {
+    return findValue(Name.TICKET);
+  }
+
   boolean isHead() {
     return hasHeader(Name.METHOD) && Arrays.equals(values[Name.METHOD.ordinal()], HEAD);
   }
@@ -123,6 +136,8 @@ final class RequestHeaders {
         findValue(Name.TIMEOUT),
         findValue(Name.SENT),
         findValue(Name.RETRY),
+        findValue(Name.CLIENT),
+        findTicket(),
         Request.NO_BODY);
   }
 
@@ -144,7 +159,8 @@ final class RequestHeaders {
     long sentMillis = parseNumber(Name.SENT);
     long retryAttempt = parseNumber(Name.RETRY);
     return PlainRead.areValid(key, timeoutMillis, sentMillis, retryAttempt)
-        ? new PlainRead(key, timeoutMillis, sentMillis, retryAttempt > 0)
+        ? new PlainRead(
+            key, timeoutMillis, sentMillis, retryAttempt > 0, hashClientId(), findTicket())
         : null;
   }
 

@@ -11,6 +11,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -108,6 +109,8 @@ final class ResponseCodec {
   static Response encodeProblem(Message reply) {
     if (reply instanceof RoutedRefusal routed) {
       return RouteMember.addRoute(encodeProblem(routed.refusal()), routed.bookingNodes());
+    } else if (reply instanceof Queued queued) {
+      return QueuedProblem.encode(queued);
     }
     for (ReplyProblem problem : ReplyProblem.ALL) {
       if (problem.reply().equals(reply)) {
@@ -126,6 +129,9 @@ final class ResponseCodec {
           && (concernsBooking || !(problem.reply() instanceof BookingResult))) {
         return problem.reply();
       }
+    }
+    if (QueuedProblem.matchesResponse(statusCode, body)) {
+      return QueuedProblem.decode(body);
     }
     RouteMember member = RouteMember.findInBody(body);
     if (member != null

@@ -1,11 +1,13 @@
 package dev.marisol.node.http;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.node.assembly.RiderHandler;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.Inventory;
@@ -113,8 +115,11 @@ public final class RiderApi implements HttpHandler {
         responder.accept(getHealthResponse());
         return;
       }
+      long clientId =
+          request.clientId() == null ? ClientIds.ANONYMOUS : ClientIds.hashText(request.clientId());
       forwardRequest(
-          requestCodec.decode(request, isWarmingUp),
+          RequestCodec.addClient(
+              requestCodec.decode(request, isWarmingUp), clientId, request.ticket()),
           RequestCodec.decodeContext(request, startNanos),
           state == State.REFUSING ? RiderApi::refuseRequest : handler,
           responder);
@@ -145,15 +150,16 @@ public final class RiderApi implements HttpHandler {
       return;
     }
     unansweredCount++;
+    Message plainRequest = ClientRequest.removeClient(request);
     handler.handle(
         request,
         context,
         reply -> {
           unansweredCount--;
           responder.accept(
-              request instanceof ReadAvailability read
+              plainRequest instanceof ReadAvailability read
                   ? encodeReadReply(read.key(), reply, context.deadline().getStartNanos())
-                  : responseCodec.encode(request, reply));
+                  : responseCodec.encode(plainRequest, reply));
         });
   }
 
@@ -188,7 +194,8 @@ public final class RiderApi implements HttpHandler {
       pending.key = read.key();
       pending.startNanos = startNanos;
       unansweredCount++;
-      Message request = new ReadAvailability(read.key());
+      Message request =
+          RequestCodec.addClient(new ReadAvailability(read.key()), read.clientId(), read.ticket());
       RequestContext context = RequestCodec.createContext(read, origin.getClock(), startNanos);
       try {
         if (origin.isHttp1()) {

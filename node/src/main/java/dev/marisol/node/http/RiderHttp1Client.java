@@ -6,6 +6,7 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -74,7 +75,7 @@ public final class RiderHttp1Client implements Caller {
         new Http1Client.ResponseHandler() {
           @Override
           public void onResponse(int statusCode, byte[] body) {
-            handler.onReply(decodeReply(message, statusCode, body));
+            handler.onReply(decodeReply(ClientRequest.removeClient(message), statusCode, body));
           }
 
           @Override

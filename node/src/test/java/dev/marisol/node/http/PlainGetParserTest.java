@@ -102,6 +102,8 @@ class PlainGetParserTest {
         headers.get(RequestCodec.TIMEOUT_HEADER),
         headers.get(RequestCodec.SENT_HEADER),
         headers.get(RequestCodec.RETRY_HEADER),
+        headers.get(RequestCodec.CLIENT_HEADER),
+        headers.get(RequestCodec.TICKET_HEADER),
         Request.NO_BODY);
   }
 }

@@ -109,7 +109,7 @@ class PlainReadTest {
 
   private @Nullable Message decodePath(String path, boolean isWarmingUp) {
     try {
-      Request request = new Request("GET", path, null, null, null, Request.NO_BODY);
+      Request request = new Request("GET", path, null, null, null, null, null, Request.NO_BODY);
       return path.contains("?") ? null : codec.decode(request, isWarmingUp);
     } catch (ProblemException exception) {
       return null;

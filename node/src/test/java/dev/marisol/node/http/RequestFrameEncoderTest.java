@@ -33,7 +33,7 @@ class RequestFrameEncoderTest {
       boolean hasBody = random.nextInt(100) == 0;
       ByteBuf frame = Unpooled.buffer();
 
-      encoder.writeFrame(frame, streamId, path, sentMillis, timeoutMillis, isRetry, hasBody);
+      encoder.writeFrame(frame, streamId, path, sentMillis, timeoutMillis, isRetry, null, hasBody);
 
       Http2Headers expected =
           new DefaultHttp2Headers()
@@ -58,8 +58,8 @@ class RequestFrameEncoderTest {
   @Test
   void repeatedHeadersTakeOneByteEach() {
     ByteBuf frame = Unpooled.buffer();
-    encoder.writeFrame(frame, 1, "/", 5, 1000, true, false);
-    encoder.writeFrame(frame.clear(), 3, "/", 5, 1000, true, false);
+    encoder.writeFrame(frame, 1, "/", 5, 1000, true, null, false);
+    encoder.writeFrame(frame.clear(), 3, "/", 5, 1000, true, null, false);
 
     // Six indexes, and the path with its name's index and its length.
     assertThat(frame.readableBytes()).isEqualTo(FRAME_HEADER_LENGTH + 6 + 3);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
@@ -17,7 +18,10 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.ClientRequest;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
@@ -47,6 +51,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RiderHttpClientTest implements ReplyHandler {
@@ -63,6 +68,8 @@ class RiderHttpClientTest implements ReplyHandler {
     return Stream.of(
         arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000)),
         arguments(READ, Refusal.SHED),
+        arguments(READ, new Queued("0af3", 7_500_000_000L, 4_000_000_000L)),
+        arguments(BOOKING, new Queued("0af3", 0, 1_000_000_000L)),
         arguments(READ, new RoutedRefusal(Refusal.NOT_FORWARDED, List.of())),
         arguments(BOOKING, new RoutedRefusal(Refusal.OUTCOME_UNKNOWN, List.of(12, 0))),
         arguments(READ, Refusal.LOCAL_SHED),
@@ -100,6 +107,29 @@ class RiderHttpClientTest implements ReplyHandler {
         new RiderHttp1Client(
             gateway.loop, gateway.address, INVENTORY, TestGateway.SHADOW_TRAINS, () -> false);
     carriesEveryRequestAndReplyUnchanged(request, reply);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriesClientIdAndTicket(boolean isHttp1) throws Exception {
+    if (isHttp1) {
+      client =
+          new RiderHttp1Client(
+              gateway.loop, gateway.address, INVENTORY, TestGateway.SHADOW_TRAINS, () -> false);
+    }
+    // The requests outnumber the entries of an HPACK table.
+    for (int index = 1; index <= 300; index++) {
+      RiderRequest request = (RiderRequest) (index % 3 == 0 ? BOOKING : READ);
+      String ticket = index % 5 == 0 ? "ticket" + index : null;
+      sendCalls(
+          new ClientRequest(request, 997L * index, ticket),
+          1,
+          TIMEOUT_NANOS + MILLISECONDS.toNanos(index));
+      assertThat(gateway.answerCall(Refusal.SHED).request())
+          .isEqualTo(
+              new ClientRequest(request, ClientIds.hashText(Long.toString(997L * index)), ticket));
+      assertThat(outcomes.take()).isEqualTo(Refusal.SHED);
+    }
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import dev.marisol.node.http.ConnectionAdmission;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.ClientRequest;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RoutedRefusal;
@@ -25,7 +27,8 @@ record SimulatedFrontEnd(
   @Override
   public void handle(Message message, RequestContext context, Responder responder) {
     if (!(message instanceof SimulatedHttp1Client.Request request)) {
-      if (message instanceof RiderRequest.ReadAvailability && node.tryShedRead(context.isRetry())) {
+      if (ClientRequest.removeClient(message) instanceof RiderRequest.ReadAvailability
+          && node.tryShedRead(context.isRetry())) {
         meter.chargeWork(Work.EARLY_REFUSAL);
         responder.reply(Refusal.LOCAL_SHED);
       } else {
@@ -61,7 +64,7 @@ record SimulatedFrontEnd(
         request,
         context,
         reply -> {
-          if (!(RoutedRefusal.removeRoute(reply) instanceof Refusal)) {
+          if (!(RoutedRefusal.removeRoute(reply) instanceof Refusal || reply instanceof Queued)) {
             meter.chargeWork(Work.RIDER_ANSWER);
           }
           responder.reply(reply);
