@@ -174,7 +174,8 @@ class ExternalServiceTest {
             List.of(new RunDescription.Node("service-0", RunDescription.Tier.GATEWAY, 0)),
             List.of(),
             List.of(),
-            kinds);
+            kinds,
+            List.of());
     EventLogWriter log = new EventLogWriter(directory, 0, run);
     log.writeEvent(
         new Event.FaultStarted(

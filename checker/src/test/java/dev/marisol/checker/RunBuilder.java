@@ -278,6 +278,7 @@ final class RunBuilder {
             new TierSettings(Tier.CACHE, 0, 0, 250 * MILLISECOND),
             new TierSettings(Tier.STORE, 1000, 5 * MILLISECOND, 250 * MILLISECOND)),
         metricNames,
+        List.of(),
         List.of());
   }
 

@@ -70,6 +70,12 @@ final class EventLogFormat {
     if (run.path("limits") instanceof ObjectNode limits && !limits.has("broken_promises")) {
       limits.putArray("broken_promises");
     }
+    if (run.path("limits") instanceof ObjectNode limits && !limits.has("max_lost_journeys")) {
+      limits.putNull("max_lost_journeys");
+    }
+    if (!run.has("populations")) {
+      run.putArray("populations");
+    }
   }
 
   /** Gives an event of {@code version} the fields that were added since. */

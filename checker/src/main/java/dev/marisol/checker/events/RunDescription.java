@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param tiers one entry for each tier
  * @param metricNames the name of each position in {@link Event.NodeSample#values}
  * @param requestKinds those of a user's service; empty for the chain
+ * @param populations empty if the scenario names none
  */
 public record RunDescription(
     String scenario,
@@ -49,7 +50,8 @@ public record RunDescription(
     List<Node> nodes,
     List<TierSettings> tiers,
     List<String> metricNames,
-    List<RequestKind> requestKinds) {
+    List<RequestKind> requestKinds,
+    List<Population> populations) {
 
   private static final int MAX_PROCESS_COUNT = 10_000;
   private static final int MAX_FAULT_COUNT = 1_000_000;
@@ -60,6 +62,7 @@ public record RunDescription(
     tiers = List.copyOf(tiers);
     metricNames = List.copyOf(metricNames);
     requestKinds = List.copyOf(requestKinds);
+    populations = List.copyOf(populations);
     requireNonNull(scenario, "scenario");
     requireNonNull(controls, "controls");
     requireNonNull(limits, "limits");
@@ -123,10 +126,11 @@ public record RunDescription(
   public record Limits(
       @Nullable Long maxLostRequests,
       @Nullable Long maxLostBookings,
+      @Nullable Long maxLostJourneys,
       @Nullable Double maxRecoverySeconds,
       @Nullable Double maxP99LatencyMs,
       List<String> brokenPromises) {
-    public static final Limits NONE = new Limits(null, null, null, null, List.of());
+    public static final Limits NONE = new Limits(null, null, null, null, null, List.of());
 
     public Limits {
       brokenPromises = List.copyOf(brokenPromises);
@@ -149,6 +153,34 @@ public record RunDescription(
   public record RequestKind(String name, boolean critical) {
     public RequestKind {
       requireNonNull(name, "name");
+    }
+  }
+
+  /**
+   * One entry of {@code populations}.
+   *
+   * @param unwelcome whether its losses affect neither the verdict nor a limit
+   * @param timeoutNanos the time within which its requests must be answered
+   * @param steps those of its journey; empty if it sends single requests
+   */
+  public record Population(String name, boolean unwelcome, long timeoutNanos, List<Step> steps) {
+    public Population {
+      steps = List.copyOf(steps);
+      requireNonNull(name, "name");
+      checkRange("timeoutNanos", timeoutNanos, 1, RiderHistoryFormat.MAX_TIME_NANOS);
+    }
+  }
+
+  /**
+   * One step of a journey.
+   *
+   * @param name the name of its request, such as {@code availability}
+   * @param repeatCount the answers that a rider needs before the next step
+   */
+  public record Step(String name, int repeatCount) {
+    public Step {
+      requireNonNull(name, "name");
+      checkRange("repeatCount", repeatCount, 1, Integer.MAX_VALUE);
     }
   }
 

@@ -23,6 +23,9 @@ import java.util.zip.CheckedInputStream;
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
  * service = attempt kind, statusCode, hasWrongBody     (from version 4)
+ * sender  = population, journeyId + 1, step, flags     (from version 5; precedes its attempt)
+ * start   = journeyId, population, start time          (from version 5)
+ * stop    = journeyId, end time, reason                (from version 5)
  * </pre>
  */
 public final class RiderHistoryFormat {
@@ -46,6 +49,12 @@ public final class RiderHistoryFormat {
   static final int END_TAG = 5;
   static final int FINAL_READ_TAG = 6;
   static final int SERVICE_TAG = 7;
+  static final int SENDER_TAG = 8;
+  static final int JOURNEY_START_TAG = 9;
+  static final int JOURNEY_END_TAG = 10;
+
+  static final int AUXILIARY_FLAG = 1;
+  static final int WAITLISTED_FLAG = 2;
 
   private RiderHistoryFormat() {}
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Streams one rider history to a visitor, in constant memory. */
 public final class RiderHistoryReader {
   private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final JourneyEnd[] JOURNEY_ENDS = JourneyEnd.values();
 
   private final int shardCount;
   private final int cacheCount;
@@ -85,8 +86,34 @@ public final class RiderHistoryReader {
               new ReadBack(input.readSigned(), (int) input.readSigned(), input.readSigned()));
       case RiderHistoryFormat.CAPACITY_TAG ->
           visitor.onAdvertisedCapacity(input.readSigned(), input.readSigned());
+      case RiderHistoryFormat.SENDER_TAG -> visitor.onSender(readSender(input));
+      case RiderHistoryFormat.JOURNEY_START_TAG ->
+          visitor.onJourneyStart(
+              input.readAtMost("journeyId", Long.MAX_VALUE),
+              input.readIndex("population", Integer.MAX_VALUE),
+              input.readAtMost("journey start", RiderHistoryFormat.MAX_TIME_NANOS));
+      case RiderHistoryFormat.JOURNEY_END_TAG ->
+          visitor.onJourneyEnd(
+              input.readAtMost("journeyId", Long.MAX_VALUE),
+              input.readAtMost("journey end", RiderHistoryFormat.MAX_TIME_NANOS),
+              JOURNEY_ENDS[input.readIndex("reason", JOURNEY_ENDS.length)]);
       default -> throw new HistoryFormatException("unknown record tag " + tag);
     }
+  }
+
+  private static Sender readSender(BlockInput input) throws HistoryFormatException {
+    int population = input.readIndex("population", Integer.MAX_VALUE);
+    long journeyId = input.readAtMost("journeyId + 1", Long.MAX_VALUE) - 1;
+    int step = input.readIndex("step", Integer.MAX_VALUE);
+    long flags =
+        input.readAtMost(
+            "flags", RiderHistoryFormat.AUXILIARY_FLAG | RiderHistoryFormat.WAITLISTED_FLAG);
+    return new Sender(
+        population,
+        journeyId,
+        step,
+        (flags & RiderHistoryFormat.AUXILIARY_FLAG) != 0,
+        (flags & RiderHistoryFormat.WAITLISTED_FLAG) != 0);
   }
 
   private Attempt readAttempt(BlockInput input) throws HistoryFormatException {

@@ -25,4 +25,14 @@ public interface RiderHistoryVisitor {
   void onReadBack(ReadBack readBack) throws HistoryFormatException;
 
   void onAdvertisedCapacity(long timeNanos, long requestsPerSecond);
+
+  /** Receives the sender of the next attempt. Its indexes are not validated. */
+  default void onSender(Sender sender) throws HistoryFormatException {}
+
+  /** Receives the start of a journey; {@code population} is not validated. */
+  default void onJourneyStart(long journeyId, int population, long startNanos)
+      throws HistoryFormatException {}
+
+  default void onJourneyEnd(long journeyId, long endNanos, JourneyEnd reason)
+      throws HistoryFormatException {}
 }

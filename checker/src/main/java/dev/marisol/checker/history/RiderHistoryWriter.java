@@ -103,6 +103,48 @@ public final class RiderHistoryWriter implements Closeable {
   }
 
   /**
+   * Names the sender of the attempt that is written next. A run with populations calls this before
+   * each attempt other than a final read, and a run without them never does.
+   */
+  public void writeSender(Sender sender) {
+    output.writeUnsigned(RiderHistoryFormat.SENDER_TAG);
+    output.writeUnsigned(sender.population());
+    output.writeUnsigned(sender.journeyId() + 1);
+    output.writeUnsigned(sender.step());
+    output.writeUnsigned(
+        (sender.auxiliary() ? RiderHistoryFormat.AUXILIARY_FLAG : 0)
+            | (sender.waitlisted() ? RiderHistoryFormat.WAITLISTED_FLAG : 0));
+    output.endRecord();
+  }
+
+  /**
+   * Writes the start of a journey, before any of its attempts.
+   *
+   * @param journeyId at least 0, and unique in this history
+   * @param startNanos the scheduled start, at least 0
+   */
+  public void writeJourneyStart(long journeyId, int population, long startNanos) {
+    output.writeUnsigned(RiderHistoryFormat.JOURNEY_START_TAG);
+    output.writeUnsigned(journeyId);
+    output.writeUnsigned(population);
+    output.writeUnsigned(startNanos);
+    output.endRecord();
+  }
+
+  /**
+   * Writes the end of a journey, after the attempt that decided it. Each started journey needs one.
+   * Attempts that were still open, such as hedges, may follow.
+   */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is part of the versioned format.
+  public void writeJourneyEnd(long journeyId, long endNanos, JourneyEnd reason) {
+    output.writeUnsigned(RiderHistoryFormat.JOURNEY_END_TAG);
+    output.writeUnsigned(journeyId);
+    output.writeUnsigned(endNanos);
+    output.writeUnsigned(reason.ordinal());
+    output.endRecord();
+  }
+
+  /**
    * Writes the result of reading a booking back. A booking that got no 409 and has no read-back
    * makes the durability promise unknown.
    */

@@ -72,7 +72,8 @@ public final class RunDescriptions {
                 .toList()
             : List.of(),
         isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of(),
-        describeKinds(scenario.service()));
+        describeKinds(scenario.service()),
+        List.of());
   }
 
   /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */

@@ -58,6 +58,7 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
             "verdict",
             "max_lost_requests",
             "max_lost_bookings",
+            "max_lost_journeys",
             "max_recovery_seconds",
             "max_p99_latency_ms",
             "broken_promises"));
@@ -71,6 +72,7 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
         new RunDescription.Limits(
             readCount(entry.get("max_lost_requests")),
             readCount(entry.get("max_lost_bookings")),
+            readCount(entry.get("max_lost_journeys")),
             readLimit(seconds, Field.MAX_DURATION.toSeconds()),
             readLimit(entry.get("max_p99_latency_ms"), Field.MAX_DURATION.toMillis()),
             readBrokenPromises(entry.get("broken_promises"))));

@@ -62,6 +62,7 @@ final class RecordedRuns {
         List.of(new Node("gateway-0", Tier.GATEWAY, 0), new Node("store-0-0", Tier.STORE, 0)),
         List.of(),
         List.of("REQUESTS", "STORE_ARRIVALS", "SERVED", "BUSY_NANOS"),
+        List.of(),
         List.of());
   }
 

@@ -1,0 +1,22 @@
+package dev.marisol.checker.history;
+
+/**
+ * Who sent one attempt, in a run with populations.
+ *
+ * @param population an index into the run's populations
+ * @param journeyId the id of a recorded journey, or {@link #NO_JOURNEY} if the population has no
+ *     journey or the journey started during the warm-up
+ * @param step an index into the population's steps; 0 if it has none
+ * @param auxiliary whether an answer does not count toward the step's repetitions, as for a login
+ *     that renews a token or a reply that redirects
+ * @param waitlisted whether the reply was the refusal of a waiting room, with a ticket
+ */
+public record Sender(
+    int population, long journeyId, int step, boolean auxiliary, boolean waitlisted) {
+  public static final long NO_JOURNEY = -1;
+
+  /** Creates the sender of a request that belongs to no journey. */
+  public Sender(int population) {
+    this(population, NO_JOURNEY, 0, false, false);
+  }
+}
