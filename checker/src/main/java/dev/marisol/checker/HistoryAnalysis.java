@@ -10,6 +10,9 @@ import dev.marisol.checker.history.RiderHistoryReader;
 import dev.marisol.checker.history.RiderHistoryVisitor;
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.safety.SafetyChecks;
+import dev.marisol.checker.summary.Mergeable;
+import dev.marisol.checker.summary.Summaries;
+import dev.marisol.checker.summary.SummaryMerger;
 import dev.marisol.checker.traffic.BookingGaps;
 import dev.marisol.checker.traffic.KeyCounts;
 import dev.marisol.checker.traffic.KindTraffic;
@@ -26,11 +29,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds one rider history to every check in one pass. Analyses of several files are added up. */
-final class HistoryAnalysis implements RiderHistoryVisitor {
+final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   final SafetyChecks safety;
   final ShedLatencyCheck shedLatency;
   final Traffic traffic = new Traffic();
@@ -97,7 +99,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
 
   /** Runs the safety checks that need all of {@code file}, once its {@link #problems} are known. */
   void finishSafetyChecks(Path file) {
-    safety.addAll(safetyPasses.finishChecks(visitor -> readRecords(file, visitor), problems));
+    SafetyChecks finished =
+        safetyPasses.finishChecks(visitor -> readRecords(file, visitor), problems);
+    Summaries.addSummary(safety, Summaries.writeSummary(finished));
   }
 
   private long readRecords(Path file, RiderHistoryVisitor visitor) throws IOException {
@@ -105,24 +109,23 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
         .readFile(file);
   }
 
-  void addAll(HistoryAnalysis other) {
-    safety.addAll(other.safety);
-    shedLatency.addAll(other.shedLatency);
-    traffic.addAll(other.traffic);
-    loss.addAll(other.loss);
-    keys.addAll(other.keys);
-    shards.addAll(other.shards);
-    lossTimeline.addAll(other.lossTimeline);
-    faultCoverage.addAll(other.faultCoverage);
-    bookingGaps.addAll(other.bookingGaps);
-    generators.addAll(other.generators);
-    problems.addAll(other.problems);
+  @Override
+  public void mergeSummary(SummaryMerger merger) {
+    safety.mergeSummary(merger);
+    shedLatency.mergeSummary(merger);
+    traffic.mergeSummary(merger);
+    loss.mergeSummary(merger);
+    keys.mergeSummary(merger);
+    shards.mergeSummary(merger);
+    lossTimeline.mergeSummary(merger);
+    faultCoverage.mergeSummary(merger);
+    bookingGaps.mergeSummary(merger);
+    generators.mergeSummary(merger);
+    problems.addAll(merger.exchangeTexts(problems));
     if (arrivals != null) {
-      arrivals.addAll(Objects.requireNonNull(other.arrivals));
+      arrivals.mergeSummary(merger);
     }
-    for (int index = 0; index < kinds.size(); index++) {
-      kinds.get(index).addAll(other.kinds.get(index));
-    }
+    kinds.forEach(kind -> kind.mergeSummary(merger));
   }
 
   @Override

@@ -4,13 +4,16 @@ import dev.marisol.checker.bound.LossBound;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.Summaries;
+import dev.marisol.checker.summary.SummarySource;
 import dev.marisol.checker.verdict.RunEvents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +27,48 @@ record HistoryFiles(
     List<Path> runDirectories,
     boolean identified,
     @Nullable LossBound bound,
-    long maxBookingCount) {
-  /** Reads all histories in parallel, and adds up their analyses. */
-  HistoryAnalysis analyzeHistories(long shedLatencyFromNanos) {
-    HistoryAnalysis total =
-        IntStream.range(0, events.run().generatorCount())
-            .parallel()
-            .mapToObj(generator -> analyzeHistory(generator, shedLatencyFromNanos))
-            .reduce(
-                (sum, next) -> {
-                  sum.addAll(next);
-                  return sum;
-                })
-            .orElseThrow();
+    long maxBookingCount)
+    implements SummarySource {
+  /** Analyses those histories that are in {@link #runDirectories}, in parallel. */
+  @Override
+  public Map<Integer, byte[]> getSummaries(long shedLatencyFromNanos) {
+    Map<Integer, Path> filesByGenerator = new HashMap<>();
+    for (int generator = 0; generator < events.run().generatorCount(); generator++) {
+      for (Path directory : runDirectories) {
+        Path file = RiderHistoryFormat.resolveFile(directory, generator);
+        if (Files.exists(file)) {
+          filesByGenerator.putIfAbsent(generator, file);
+        }
+      }
+    }
+    return List.copyOf(filesByGenerator.entrySet()).parallelStream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                entry ->
+                    Summaries.writeSummary(
+                        analyzeHistory(entry.getKey(), entry.getValue(), shedLatencyFromNanos))));
+  }
+
+  /** Adds up the summaries of {@code source} in the order of their generators. */
+  HistoryAnalysis mergeSummaries(SummarySource source, long shedLatencyFromNanos)
+      throws IOException {
+    Map<Integer, byte[]> summaries = source.getSummaries(shedLatencyFromNanos);
+    HistoryAnalysis total = createAnalysis(shedLatencyFromNanos);
+    for (int generator = 0; generator < events.run().generatorCount(); generator++) {
+      byte[] summary = summaries.get(generator);
+      if (summary == null) {
+        total.problems.add("the history of generator " + generator + " is missing");
+        continue;
+      }
+      try {
+        Summaries.addSummary(total, summary);
+      } catch (IllegalArgumentException | IllegalStateException e) {
+        // A histogram throws the latter when a count overflows.
+        total.problems.add(
+            "the summary of generator " + generator + " is malformed: " + e.getMessage());
+      }
+    }
     if (total.keys.getSharedKeyCount() > 0 && !events.run().isExternalService()) {
       total.problems.add(total.keys.getSharedKeyCount() + " keys occur in several rider histories");
     }
@@ -46,31 +78,25 @@ record HistoryFiles(
     return total;
   }
 
-  private HistoryAnalysis analyzeHistory(int generator, long shedLatencyFromNanos) {
-    HistoryAnalysis analysis =
-        new HistoryAnalysis(
-            events,
-            shedLatencyFromNanos,
-            bound == null ? null : bound.createArrivals(),
-            maxBookingCount);
-    Optional<Path> file =
-        runDirectories.stream()
-            .map(directory -> RiderHistoryFormat.resolveFile(directory, generator))
-            .filter(Files::exists)
-            .findFirst();
-    if (file.isEmpty()) {
-      analysis.problems.add("the history of generator " + generator + " is missing");
-      return analysis;
-    }
+  private HistoryAnalysis createAnalysis(long shedLatencyFromNanos) {
+    return new HistoryAnalysis(
+        events,
+        shedLatencyFromNanos,
+        bound == null ? null : bound.createArrivals(),
+        maxBookingCount);
+  }
+
+  private HistoryAnalysis analyzeHistory(int generator, Path file, long shedLatencyFromNanos) {
+    HistoryAnalysis analysis = createAnalysis(shedLatencyFromNanos);
     try {
-      analysis.readHistory(file.get());
-      checkIdentity(file.get(), generator);
+      analysis.readHistory(file);
+      checkIdentity(file, generator);
     } catch (HistoryFormatException e) {
       analysis.problems.add(String.valueOf(e.getMessage()));
     } catch (IOException e) {
-      analysis.problems.add(file.get() + " cannot be read: " + e);
+      analysis.problems.add(file + " cannot be read: " + e);
     }
-    analysis.finishSafetyChecks(file.get());
+    analysis.finishSafetyChecks(file);
     return analysis;
   }
 

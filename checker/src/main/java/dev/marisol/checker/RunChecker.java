@@ -14,6 +14,7 @@ import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.summary.SummarySource;
 import dev.marisol.checker.verdict.AmplificationCheck;
 import dev.marisol.checker.verdict.CpuMarginCheck;
 import dev.marisol.checker.verdict.RecoveryCheck;
@@ -47,16 +48,52 @@ public final class RunChecker {
       List<Path> runDirectories, ToLongFunction<RunDescription> maxBookingCount)
       throws IOException {
     List<EventLog> logs = findLogs(runDirectories);
+    HistoryFiles files = openHistories(logs, runDirectories, maxBookingCount);
+    return checkRun(logs, files, files);
+  }
+
+  /**
+   * Checks one run whose rider histories are on other hosts. The result is that of {@link
+   * #checkRun(List)} on the directories of those hosts.
+   *
+   * @param logDirectory has the event logs of all hosts
+   * @param source joins what {@link #openShare} gives on each host for the same logs
+   */
+  public static RunResult checkRun(Path logDirectory, SummarySource source) throws IOException {
+    List<EventLog> logs = findLogs(List.of(logDirectory));
+    return checkRun(
+        logs, openHistories(logs, List.of(), SafetyPasses::computeMaxBookingCount), source);
+  }
+
+  /**
+   * Opens the histories in {@code runDirectory}; {@code logDirectory} has all hosts' event logs.
+   */
+  public static SummarySource openShare(Path logDirectory, Path runDirectory) throws IOException {
+    return openHistories(
+        findLogs(List.of(logDirectory)),
+        List.of(runDirectory),
+        SafetyPasses::computeMaxBookingCount);
+  }
+
+  private static HistoryFiles openHistories(
+      List<EventLog> logs,
+      List<Path> runDirectories,
+      ToLongFunction<RunDescription> maxBookingCount)
+      throws IOException {
     RunEvents events = RunEvents.readLogs(logs);
-    LossBound bound = LossBound.fromEvents(events).orElse(null);
-    HistoryFiles files =
-        new HistoryFiles(
-            events,
-            runDirectories,
-            logs.get(0).identifiesHistories(),
-            bound,
-            maxBookingCount.applyAsLong(events.run()));
-    HistoryAnalysis history = files.analyzeHistories(0);
+    return new HistoryFiles(
+        events,
+        runDirectories,
+        logs.get(0).identifiesHistories(),
+        LossBound.fromEvents(events).orElse(null),
+        maxBookingCount.applyAsLong(events.run()));
+  }
+
+  private static RunResult checkRun(List<EventLog> logs, HistoryFiles files, SummarySource source)
+      throws IOException {
+    RunEvents events = files.events();
+    LossBound bound = files.bound();
+    HistoryAnalysis history = files.mergeSummaries(source, 0);
     List<String> invalidReasons = new ArrayList<>(events.logProblems());
     invalidReasons.addAll(history.problems);
     if (!logs.stream().allMatch(EventLog::isVerifiable)) {
@@ -102,7 +139,7 @@ public final class RunChecker {
       promises.put(
           Promise.SHED_LATENCY,
           files
-              .analyzeHistories(promiseStartNanos)
+              .mergeSummaries(source, promiseStartNanos)
               .shedLatency
               .createResult()
               .prefixSummary(scope));

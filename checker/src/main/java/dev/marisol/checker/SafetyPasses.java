@@ -9,6 +9,7 @@ import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.history.RiderHistoryVisitor;
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.safety.SafetyChecks;
+import dev.marisol.checker.summary.Summaries;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -99,7 +100,7 @@ final class SafetyPasses implements RiderHistoryVisitor {
                   == setIndex;
       SafetyChecks keyChecks = checkKeys(hasKey, source, problems);
       keyChecks.finishHistory(problems.isEmpty());
-      total.addAll(keyChecks);
+      Summaries.addSummary(total, Summaries.writeSummary(keyChecks));
     }
     if (matchedCount < readBackCount && problems.isEmpty()) {
       problems.add("a rider history has a read-back of a request that sent no booking");

@@ -2,10 +2,10 @@ package dev.marisol.checker.bound;
 
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.summary.SummaryMerger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -147,19 +147,23 @@ public final class Arrivals {
     uncommonReads.drainReads(this::classifyUncommonRead);
   }
 
-  public void addAll(Arrivals other) {
-    Arrays.setAll(readCounts, bin -> readCounts[bin] + other.readCounts[bin]);
-    Arrays.setAll(
-        uncommonReadCounts, bin -> uncommonReadCounts[bin] + other.uncommonReadCounts[bin]);
-    Arrays.setAll(bookingCounts, bin -> bookingCounts[bin] + other.bookingCounts[bin]);
-    for (int shard = 0; shard < shards.size(); shard++) {
-      shards.get(shard).firstReads().addAll(other.shards.get(shard).firstReads());
-      shards.get(shard).uncommonFirstReads().addAll(other.shards.get(shard).uncommonFirstReads());
-      shards.get(shard).bookings().addAll(other.shards.get(shard).bookings());
+  public void mergeSummary(SummaryMerger merger) {
+    int binCount = chain.bins.count();
+    for (int[] counts : List.of(readCounts, uncommonReadCounts, bookingCounts)) {
+      merger.addCounts(counts, binCount);
     }
-    unreachableReads += other.unreachableReads;
-    unreachableUncommonReads += other.unreachableUncommonReads;
-    unreachableBookings += other.unreachableBookings;
+    for (ShardDemand shard : shards) {
+      for (IntArrayList bins :
+          List.of(shard.firstReads(), shard.uncommonFirstReads(), shard.bookings())) {
+        for (long bin :
+            merger.exchangeRows(bins.intStream().asLongStream().toArray(), binCount - 1)) {
+          bins.add((int) bin);
+        }
+      }
+    }
+    unreachableReads = merger.addCount(unreachableReads);
+    unreachableUncommonReads = merger.addCount(unreachableUncommonReads);
+    unreachableBookings = merger.addCount(unreachableBookings);
   }
 
   /**

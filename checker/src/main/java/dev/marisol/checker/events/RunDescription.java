@@ -53,7 +53,7 @@ public record RunDescription(
     List<RequestKind> requestKinds,
     List<Population> populations) {
 
-  private static final int MAX_PROCESS_COUNT = 10_000;
+  public static final int MAX_PROCESS_COUNT = 10_000;
   private static final int MAX_FAULT_COUNT = 1_000_000;
 
   public RunDescription {

@@ -6,10 +6,14 @@ import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the faults that no attempt met. Takes the attempts of one history, in order. */
@@ -21,7 +25,8 @@ public final class FaultCoverage {
 
   private final ChainLayout layout;
   private final long timeoutNanos;
-  private final List<Fault> untouchedFaults = new ArrayList<>();
+  private final List<Fault> faults;
+  private final Set<Fault> touchedFaults = new HashSet<>();
   private final Deque<Fault> futureFaults;
   private final List<Candidate> candidates = new ArrayList<>();
 
@@ -29,7 +34,7 @@ public final class FaultCoverage {
   public FaultCoverage(RunDescription run, List<Fault> faults, ClusterSamples samples) {
     layout = new ChainLayout(samples);
     timeoutNanos = run.riderTimeoutNanos();
-    untouchedFaults.addAll(faults);
+    this.faults = faults;
     futureFaults = new ArrayDeque<>(faults);
   }
 
@@ -43,7 +48,7 @@ public final class FaultCoverage {
       Candidate candidate = candidates.get(index);
       long endNanos = candidate.fault().endNanos() + MARGIN_NANOS;
       if (attempt.sendNanos() <= endNanos && meetsFault(attempt, booking, candidate)) {
-        untouchedFaults.remove(candidates.remove(index).fault());
+        touchedFaults.add(candidates.remove(index).fault());
       } else if (attempt.endNanos() > endNanos + timeoutNanos) {
         candidates.remove(index);
       }
@@ -90,13 +95,21 @@ public final class FaultCoverage {
     return false;
   }
 
-  public void addAll(FaultCoverage other) {
-    untouchedFaults.retainAll(other.untouchedFaults);
+  public void mergeSummary(SummaryMerger merger) {
+    long[] ownIndexes =
+        IntStream.range(0, faults.size())
+            .filter(index -> touchedFaults.contains(faults.get(index)))
+            .asLongStream()
+            .toArray();
+    for (long index : merger.exchangeRows(ownIndexes, faults.size() - 1)) {
+      touchedFaults.add(faults.get((int) index));
+    }
   }
 
   /** Returns one sentence for each fault that touched no traffic. */
   public List<String> createWarnings() {
-    return untouchedFaults.stream()
+    return faults.stream()
+        .filter(fault -> !touchedFaults.contains(fault))
         .map(
             fault ->
                 "The fault '%s' at %s touched no traffic."

@@ -35,7 +35,9 @@ public final class RiderHistoryFormat {
   /** The latest supported time. A fault's start, its duration and the recovery window add up. */
   public static final long MAX_TIME_NANOS = Duration.ofDays(4).toNanos();
 
-  static final int MAX_DAY_COUNT = 10_000;
+  /** The highest supported number of days of a train. */
+  public static final int MAX_DAY_COUNT = 10_000;
+
   static final int MAGIC = 0x4D525248; // "MRRH"
   static final int VERSION = 5;
   static final int HEADER_BYTES = 8;

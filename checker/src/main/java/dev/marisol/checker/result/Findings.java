@@ -1,9 +1,11 @@
 package dev.marisol.checker.result;
 
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the violations of one promise, and whether any case could not be decided. */
@@ -33,12 +35,12 @@ public final class Findings {
     return violationCount;
   }
 
-  public void addAll(Findings other) {
-    violationCount += other.violationCount;
-    other.examples.stream().limit(MAX_EXAMPLE_COUNT - examples.size()).forEach(examples::add);
-    if (other.undecidedReason != null) {
-      markUndecided(other.undecidedReason);
-    }
+  public void mergeSummary(SummaryMerger merger) {
+    violationCount = merger.addCount(violationCount);
+    merger.exchangeTexts(examples).stream()
+        .limit(MAX_EXAMPLE_COUNT - examples.size())
+        .forEach(examples::add);
+    merger.exchangeTexts(Stream.ofNullable(undecidedReason).toList()).forEach(this::markUndecided);
   }
 
   /** Returns the promise's result, with {@code measurement} as the summary of what was checked. */

@@ -5,6 +5,7 @@ import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.result.Findings;
+import dev.marisol.checker.summary.SummaryMerger;
 
 /** Checks the {@code no_double_sale} promise. */
 final class DoubleSaleCheck {
@@ -114,9 +115,9 @@ final class DoubleSaleCheck {
         () -> "Booking %d on %s %s.".formatted(booking.requestId, booking.ledger, detail));
   }
 
-  void addAll(DoubleSaleCheck other) {
-    findings.addAll(other.findings);
-    soldSeatCount += other.soldSeatCount;
-    conflictCount += other.conflictCount;
+  void mergeSummary(SummaryMerger merger) {
+    findings.mergeSummary(merger);
+    soldSeatCount = merger.addCount(soldSeatCount);
+    conflictCount = merger.addCount(conflictCount);
   }
 }

@@ -2,6 +2,7 @@ package dev.marisol.checker.safety;
 
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.result.Findings;
+import dev.marisol.checker.summary.SummaryMerger;
 
 /** Checks the {@code durability} promise, and resolves unknown outcomes. */
 final class DurabilityCheck {
@@ -55,11 +56,11 @@ final class DurabilityCheck {
                         : "no booking"));
   }
 
-  void addAll(DurabilityCheck other) {
-    findings.addAll(other.findings);
-    acknowledgedCount += other.acknowledgedCount;
-    refusedCount += other.refusedCount;
-    unknownSavedCount += other.unknownSavedCount;
-    unknownNotSavedCount += other.unknownNotSavedCount;
+  void mergeSummary(SummaryMerger merger) {
+    findings.mergeSummary(merger);
+    acknowledgedCount = merger.addCount(acknowledgedCount);
+    refusedCount = merger.addCount(refusedCount);
+    unknownSavedCount = merger.addCount(unknownSavedCount);
+    unknownNotSavedCount = merger.addCount(unknownNotSavedCount);
   }
 }

@@ -12,6 +12,8 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.summary.Mergeable;
+import dev.marisol.checker.summary.SummaryMerger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -26,7 +28,7 @@ import java.util.Map;
  * Checks the three safety promises on one rider history. Memory grows with bookings, and not with
  * reads. The results of several histories, whose keys are disjoint, are then added up.
  */
-public final class SafetyChecks {
+public final class SafetyChecks implements Mergeable {
   private final RunDescription run;
   private final DurabilityCheck durability = new DurabilityCheck();
   private final DoubleSaleCheck doubleSale;
@@ -146,11 +148,12 @@ public final class SafetyChecks {
         .forEach(findings -> findings.markUndecided(reason));
   }
 
-  /** Adds the results of another finished history. */
-  public void addAll(SafetyChecks other) {
-    durability.addAll(other.durability);
-    doubleSale.addAll(other.doubleSale);
-    staleness.addAll(other.staleness);
+  /** Covers the results of finished histories only. */
+  @Override
+  public void mergeSummary(SummaryMerger merger) {
+    durability.mergeSummary(merger);
+    doubleSale.mergeSummary(merger);
+    staleness.mergeSummary(merger);
   }
 
   /** Returns the results of the safety promises, given how many requests of each kind were sent. */

@@ -4,6 +4,7 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.Findings;
+import dev.marisol.checker.summary.SummaryMerger;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the {@code staleness} promise, each reply in constant time. */
@@ -76,10 +77,10 @@ final class StalenessCheck {
     }
   }
 
-  void addAll(StalenessCheck other) {
-    findings.addAll(other.findings);
-    replyCount += other.replyCount;
-    maxStalenessNanos = Math.max(maxStalenessNanos, other.maxStalenessNanos);
-    maxAgeMillis = Math.max(maxAgeMillis, other.maxAgeMillis);
+  void mergeSummary(SummaryMerger merger) {
+    findings.mergeSummary(merger);
+    replyCount = merger.addCount(replyCount);
+    maxStalenessNanos = merger.keepMaximum(maxStalenessNanos);
+    maxAgeMillis = merger.keepMaximum(maxAgeMillis);
   }
 }

@@ -2,6 +2,8 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.SummaryMerger;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
@@ -24,11 +26,8 @@ public final class BinnedCounter {
     counts[bin]++;
   }
 
-  void addAll(BinnedCounter other) {
-    counts = IntArrays.grow(counts, other.counts.length);
-    for (int bin = 0; bin < other.counts.length; bin++) {
-      counts[bin] += other.counts[bin];
-    }
+  public void mergeSummary(SummaryMerger merger) {
+    counts = merger.addCounts(counts, toBin(RiderHistoryFormat.MAX_TIME_NANOS) + 1);
   }
 
   /** Returns the count in the bins from {@code startBin} up to {@code endBin}. */

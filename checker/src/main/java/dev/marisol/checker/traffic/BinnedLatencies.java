@@ -2,6 +2,8 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.IntCountsHistogram;
@@ -28,13 +30,16 @@ final class BinnedLatencies {
         .recordValue(latencyNanos / NANOS_PER_MICROSECOND);
   }
 
-  void addAll(BinnedLatencies other) {
-    unanswered.addAll(other.unanswered);
-    for (int second = 0; second < other.histograms.length; second++) {
-      IntCountsHistogram histogram = other.histograms[second];
-      if (histogram != null) {
-        getHistogram(second).add(histogram);
-      }
+  void mergeSummary(SummaryMerger merger) {
+    unanswered.mergeSummary(merger);
+    int ownCount = histograms.length;
+    while (ownCount > 0 && histograms[ownCount - 1] == null) {
+      ownCount--;
+    }
+    int secondCount =
+        merger.exchangeSize(ownCount, (int) (RiderHistoryFormat.MAX_TIME_NANOS / Nanos.SECOND) + 1);
+    for (int second = 0; second < secondCount; second++) {
+      merger.addHistogram(getHistogram(second));
     }
   }
 

@@ -2,6 +2,8 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.SummaryMerger;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,9 +22,11 @@ public final class BookingGaps {
     }
   }
 
-  public void addAll(BookingGaps other) {
-    for (int shard = 0; shard < answerTimesByShard.size(); shard++) {
-      answerTimesByShard.get(shard).addAll(other.answerTimesByShard.get(shard));
+  public void mergeSummary(SummaryMerger merger) {
+    for (LongArrayList times : answerTimesByShard) {
+      times.addElements(
+          times.size(),
+          merger.exchangeRows(times.toLongArray(), RiderHistoryFormat.MAX_TIME_NANOS));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,11 +22,11 @@ public final class KeyCounts {
     countsByKey.addValue(deciding.train(), deciding.day(), (1L << 32) + (answered ? 0 : 1));
   }
 
-  public void addAll(KeyCounts other) {
-    sharedKeyCount += other.sharedKeyCount + countsByKey.addAll(other.countsByKey);
+  public void mergeSummary(SummaryMerger merger) {
+    sharedKeyCount += countsByKey.mergeSummary(merger);
   }
 
-  /** Returns how many keys occurred in more than one of the added instances. */
+  /** Returns how many keys occurred in more than one of the added summaries. */
   public long getSharedKeyCount() {
     return sharedKeyCount;
   }

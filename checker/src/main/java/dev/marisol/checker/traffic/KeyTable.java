@@ -1,6 +1,9 @@
 package dev.marisol.checker.traffic;
 
+import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.SummaryMerger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -20,16 +23,29 @@ final class KeyTable {
     ensureDays(train, day + 1)[day] += amount;
   }
 
-  /** Adds each value of {@code other}, and returns how many keys were nonzero in both tables. */
-  long addAll(KeyTable other) {
-    long sharedKeyCount = 0;
-    for (var entry : other.daysByTrain.int2ObjectEntrySet()) {
-      long[] amounts = entry.getValue();
-      long[] days = ensureDays(entry.getIntKey(), amounts.length);
-      for (int day = 0; day < amounts.length; day++) {
-        sharedKeyCount += days[day] != 0 && amounts[day] != 0 ? 1 : 0;
-        days[day] += amounts[day];
+  /** Adds each value of the summary, and returns how many keys were nonzero on both sides. */
+  long mergeSummary(SummaryMerger merger) {
+    LongArrayList ownRows = new LongArrayList();
+    for (var entry : daysByTrain.int2ObjectEntrySet()) {
+      long[] days = entry.getValue();
+      for (int day = 0; day < days.length; day++) {
+        if (days[day] != 0) {
+          ownRows.addElements(ownRows.size(), new long[] {entry.getIntKey(), day, days[day]});
+        }
       }
+    }
+    long[] rows =
+        merger.exchangeRows(
+            ownRows.toLongArray(),
+            Integer.MAX_VALUE,
+            RiderHistoryFormat.MAX_DAY_COUNT - 1,
+            Long.MAX_VALUE);
+    long sharedKeyCount = 0;
+    for (int index = 0; index < rows.length; index += 3) {
+      int day = (int) rows[index + 1];
+      long[] days = ensureDays((int) rows[index], day + 1);
+      sharedKeyCount += days[day] != 0 ? 1 : 0;
+      days[day] += rows[index + 2];
     }
     return sharedKeyCount;
   }

@@ -3,6 +3,7 @@ package dev.marisol.checker.traffic;
 import dev.marisol.checker.events.RunDescription.RequestKind;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.ServiceResponse;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -42,10 +43,10 @@ public record KindTraffic(
     }
   }
 
-  public void addAll(KindTraffic other) {
-    traffic.addAll(other.traffic);
-    unauthorized.addAll(other.unauthorized);
-    other.statuses.forEach((label, count) -> statuses.merge(label, count, Long::sum));
-    other.lostByStatus.forEach((label, count) -> lostByStatus.merge(label, count, Long::sum));
+  public void mergeSummary(SummaryMerger merger) {
+    traffic.mergeSummary(merger);
+    unauthorized.mergeSummary(merger);
+    merger.addCounts(statuses);
+    merger.addCounts(lostByStatus);
   }
 }

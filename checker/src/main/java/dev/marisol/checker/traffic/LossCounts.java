@@ -5,6 +5,7 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.LossCause;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -27,10 +28,10 @@ public final class LossCounts {
     slowLossCount += last.endNanos() - last.arrivalNanos() > ShedExemptions.BOUND_NANOS ? 1 : 0;
   }
 
-  public void addAll(LossCounts other) {
-    addCounts(lostRequestsByOutcome, other.lostRequestsByOutcome);
-    addCounts(lostBookingsByOutcome, other.lostBookingsByOutcome);
-    slowLossCount += other.slowLossCount;
+  public void mergeSummary(SummaryMerger merger) {
+    merger.addCounts(lostRequestsByOutcome);
+    merger.addCounts(lostBookingsByOutcome);
+    slowLossCount = merger.addCount(slowLossCount);
   }
 
   public RunResult.Loss createFigures(
@@ -50,10 +51,6 @@ public final class LossCounts {
         groupByCause(lostBookingsByOutcome),
         shards.listLossShares(),
         leastPopularKeys);
-  }
-
-  private static void addCounts(long[] sums, long[] counts) {
-    Arrays.setAll(sums, index -> sums[index] + counts[index]);
   }
 
   private static Map<LossCause, Long> groupByCause(long[] countsByOutcome) {

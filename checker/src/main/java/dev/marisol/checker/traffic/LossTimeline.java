@@ -3,6 +3,7 @@ package dev.marisol.checker.traffic;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.result.LossCause;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,15 +35,19 @@ public final class LossTimeline {
     }
   }
 
-  public void addAll(LossTimeline other) {
-    failures.addAll(other.failures);
-    other.countsByCause.forEach((cause, counts) -> getCounter(cause).addAll(counts));
-    other.countsByTier.forEach(
-        (tier, groups) -> {
-          for (int group = 0; group < groups.size(); group++) {
-            getCounter(tier, group).addAll(groups.get(group));
-          }
-        });
+  public void mergeSummary(SummaryMerger merger) {
+    failures.mergeSummary(merger);
+    for (LossCause cause : LossCause.values()) {
+      getCounter(cause).mergeSummary(merger);
+    }
+    for (RunDescription.Tier tier : RunDescription.Tier.values()) {
+      int groupCount =
+          merger.exchangeSize(
+              countsByTier.getOrDefault(tier, List.of()).size(), RunDescription.MAX_PROCESS_COUNT);
+      for (int group = 0; group < groupCount; group++) {
+        getCounter(tier, group).mergeSummary(merger);
+      }
+    }
   }
 
   public BinnedCounter getCounter(LossCause cause) {

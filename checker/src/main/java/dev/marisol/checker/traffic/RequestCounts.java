@@ -1,6 +1,7 @@
 package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.summary.SummaryMerger;
 
 /** The requests of one class, and those of them that were answered in time, by arrival time. */
 public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
@@ -30,8 +31,8 @@ public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
     }
   }
 
-  void addAll(RequestCounts other) {
-    requests.addAll(other.requests);
-    answered.addAll(other.answered);
+  public void mergeSummary(SummaryMerger merger) {
+    requests.mergeSummary(merger);
+    answered.mergeSummary(merger);
   }
 }

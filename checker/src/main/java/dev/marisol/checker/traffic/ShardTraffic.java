@@ -3,6 +3,7 @@ package dev.marisol.checker.traffic;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.result.RunResult.LossShare;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,17 +45,15 @@ public final class ShardTraffic {
   }
 
   private LossShare measureLossShare(int shard) {
-    RequestCounts all = new RequestCounts();
-    all.addAll(getReads(shard));
-    all.addAll(getBookings(shard));
-    long requestCount = all.requests().sumAll();
-    return new LossShare(requestCount, requestCount - all.answered().sumAll());
+    long requestCount =
+        getReads(shard).requests().sumAll() + getBookings(shard).requests().sumAll();
+    long answeredCount =
+        getReads(shard).answered().sumAll() + getBookings(shard).answered().sumAll();
+    return new LossShare(requestCount, requestCount - answeredCount);
   }
 
-  public void addAll(ShardTraffic other) {
-    for (int index = 0; index < counts.size(); index++) {
-      counts.get(index).addAll(other.counts.get(index));
-    }
+  public void mergeSummary(SummaryMerger merger) {
+    counts.forEach(each -> each.mergeSummary(merger));
   }
 
   /**

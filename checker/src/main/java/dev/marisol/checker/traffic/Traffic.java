@@ -5,8 +5,10 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** What riders sent and received over time. */
 public final class Traffic {
@@ -59,16 +61,26 @@ public final class Traffic {
     }
   }
 
-  public void addAll(Traffic other) {
-    all.addAll(other.all);
-    reads.addAll(other.reads);
-    bookings.addAll(other.bookings);
-    lateAnswers.addAll(other.lateAnswers);
-    attempts.addAll(other.attempts);
-    shedReplies.addAll(other.shedReplies);
-    latencies.addAll(other.latencies);
-    cacheHitLatencies.addAll(other.cacheHitLatencies);
-    advertisedCapacityByTime.putAll(other.advertisedCapacityByTime);
+  public void mergeSummary(SummaryMerger merger) {
+    all.mergeSummary(merger);
+    reads.mergeSummary(merger);
+    bookings.mergeSummary(merger);
+    lateAnswers.mergeSummary(merger);
+    attempts.mergeSummary(merger);
+    shedReplies.mergeSummary(merger);
+    latencies.mergeSummary(merger);
+    cacheHitLatencies.mergeSummary(merger);
+    long[] capacities =
+        merger.exchangeRows(
+            advertisedCapacityByTime.entrySet().stream()
+                .filter(entry -> entry.getKey() >= 0)
+                .flatMapToLong(entry -> LongStream.of(entry.getKey(), entry.getValue()))
+                .toArray(),
+            Long.MAX_VALUE,
+            Long.MAX_VALUE);
+    for (int index = 0; index < capacities.length; index += 2) {
+      addAdvertisedCapacity(capacities[index], capacities[index + 1]);
+    }
   }
 
   /** Returns reads and bookings together. */

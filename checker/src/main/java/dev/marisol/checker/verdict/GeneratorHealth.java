@@ -3,6 +3,8 @@ package dev.marisol.checker.verdict;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,11 +31,18 @@ public final class GeneratorHealth {
     }
   }
 
-  public void addAll(GeneratorHealth other) {
-    firstAttemptCount += other.firstAttemptCount;
-    laggingCount += other.laggingCount;
-    socketErrorCount += other.socketErrorCount;
-    updateMaxLag(other.maxLagNanos, other.maxLagTimeNanos);
+  public void mergeSummary(SummaryMerger merger) {
+    firstAttemptCount = merger.addCount(firstAttemptCount);
+    laggingCount = merger.addCount(laggingCount);
+    socketErrorCount = merger.addCount(socketErrorCount);
+    long[] lags =
+        merger.exchangeRows(
+            new long[] {maxLagNanos, maxLagTimeNanos},
+            RiderHistoryFormat.MAX_TIME_NANOS,
+            RiderHistoryFormat.MAX_TIME_NANOS);
+    if (lags.length > 0) {
+      updateMaxLag(lags[0], lags[1]);
+    }
   }
 
   private void updateMaxLag(long lagNanos, long timeNanos) {

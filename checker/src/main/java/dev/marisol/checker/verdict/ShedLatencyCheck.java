@@ -9,6 +9,7 @@ import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
@@ -105,15 +106,15 @@ public final class ShedLatencyCheck {
             Nanos.formatDuration(attempt.getRoundTripNanos()));
   }
 
-  public void addAll(ShedLatencyCheck other) {
-    findings.addAll(other.findings);
-    refusalNanos.add(other.refusalNanos);
-    maxRefusalNanos = Math.max(maxRefusalNanos, other.maxRefusalNanos);
-    timeoutCount += other.timeoutCount;
-    exemptCount += other.exemptCount;
-    stalledCount += other.stalledCount;
-    undecidedCount += other.undecidedCount;
-    supersededCount += other.supersededCount;
+  public void mergeSummary(SummaryMerger merger) {
+    findings.mergeSummary(merger);
+    merger.addHistogram(refusalNanos);
+    maxRefusalNanos = merger.keepMaximum(maxRefusalNanos);
+    timeoutCount = merger.addCount(timeoutCount);
+    exemptCount = merger.addCount(exemptCount);
+    stalledCount = merger.addCount(stalledCount);
+    undecidedCount = merger.addCount(undecidedCount);
+    supersededCount = merger.addCount(supersededCount);
   }
 
   public PromiseResult createResult() {
