@@ -213,14 +213,21 @@ public sealed interface Fault {
    * Multiplies the arrival rate by {@code factor}, and optionally concentrates it on one train.
    *
    * @param skew the Zipf exponent of the added requests over trains and days, if not the workload's
+   * @param population the only population whose rate changes; null for all
    */
   record Surge(
       Duration at,
       Duration duration,
       double factor,
       @Nullable HotTrain hotTrain,
-      @Nullable Double skew)
+      @Nullable Double skew,
+      @Nullable Population population)
       implements LoadChange {
+    @Override
+    public String describeTarget() {
+      return population == null ? "" : population.name();
+    }
+
     @Override
     public FaultType type() {
       return FaultType.SURGE;

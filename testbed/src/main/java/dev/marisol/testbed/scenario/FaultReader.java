@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one fault and checks it against the chain that it applies to. */
 final class FaultReader {
@@ -35,7 +36,7 @@ final class FaultReader {
           case ERROR -> List.of("duration", "target", "share");
           case SLOW_DISK -> List.of("duration", "target", "latency");
           case CPU_LIMIT -> List.of("duration", "target", "cpu");
-          case SURGE -> List.of("duration", "factor", "train", "share", "skew");
+          case SURGE -> List.of("duration", "factor", "train", "share", "skew", "population");
           case COMMAND -> List.of("duration", "start", "stop");
           case RELEASE -> List.of("duration", "day", "factor", "share", "booking_share");
         };
@@ -167,6 +168,7 @@ final class FaultReader {
 
   private Fault readSurge(Field entry, Duration at) {
     Field skew = entry.get("skew");
+    Population population = readPopulation(entry.get("population"));
     if (!entry.get("train").isAbsent() || !entry.get("share").isAbsent()) {
       if (!skew.isAbsent()) {
         throw skew.createError("must not be set together with train and share");
@@ -174,14 +176,32 @@ final class FaultReader {
       Fault.HotTrain hotTrain =
           new Fault.HotTrain(
               entry.get("train").readInt(0, chain.inventory().trains() - 1), readShare(entry));
-      return new Fault.Surge(at, readDuration(entry), readOptionalFactor(entry), hotTrain, null);
+      return new Fault.Surge(
+          at, readDuration(entry), readOptionalFactor(entry), hotTrain, null, population);
     }
     double factor = readFactor(entry);
     if (!skew.isAbsent() && factor <= 1) {
       throw entry.get("factor").createError("must be above 1 when skew is set");
     }
     return new Fault.Surge(
-        at, readDuration(entry), factor, null, skew.isAbsent() ? null : skew.readDouble(0, 5));
+        at,
+        readDuration(entry),
+        factor,
+        null,
+        skew.isAbsent() ? null : skew.readDouble(0, 5),
+        population);
+  }
+
+  private @Nullable Population readPopulation(Field name) {
+    if (name.isAbsent()) {
+      return null;
+    }
+    List<Population> populations = chain.workload().populations();
+    if (populations.isEmpty()) {
+      throw name.createError("must name an entry of populations, which has none");
+    }
+    List<String> names = populations.stream().map(Population::name).toList();
+    return populations.get(names.indexOf(name.readChoice(names)));
   }
 
   private Fault readRelease(Field entry, Duration at) {

@@ -39,16 +39,22 @@ final class ScenarioReader {
   private final Field root;
   private final double scale;
   private final @Nullable ServiceSpec service;
+  private final Scenario.Rider rider;
   private final Workload workload;
 
   private ScenarioReader(Field root) {
     this.root = root;
     scale = root.get("scale").readDouble(MIN_SCALE, 1000);
     service = ServiceReader.readService(root);
-    workload =
+    Workload whole =
         service == null
             ? readWorkload(root.get("workload"))
             : service.toWorkload(readRateProfile(root.get("workload")));
+    // Errors in the shared keys are reported under their own path, not under a population's.
+    rider = readRider(root.get("rider"));
+    workload =
+        whole.withPopulations(
+            new PopulationReader(root, scale, whole, service).readPopulations(this::readRider));
   }
 
   static Scenario readScenario(Field root) {
@@ -66,8 +72,6 @@ final class ScenarioReader {
   }
 
   private Scenario createScenario(List<Fault> faults, List<Action> actions) {
-    Field rider = root.get("rider");
-    Field protocol = service == null ? rider.get("protocol") : ServiceReader.getProtocol(root);
     Field cpuScale = root.get("cpu_scale");
     Field description = root.get("description");
     double requestWeight =
@@ -86,10 +90,7 @@ final class ScenarioReader {
             : service.toTopology(),
         service == null ? readInventory(root.get("inventory")) : service.toInventory(),
         workload,
-        new Scenario.Rider(
-            readCalls(rider),
-            rider.get("cooperative").readBoolean(),
-            protocol.readEnum(Scenario.Rider.Protocol.class)),
+        rider,
         readCallingTier(
             root.get("gateway"),
             EventLoopReader.readCount(root, requestWeight * workload.rateProfile().getMaxRate())),
@@ -196,6 +197,14 @@ final class ScenarioReader {
     return profile;
   }
 
+  private Scenario.Rider readRider(Field section) {
+    Field protocol = service == null ? section.get("protocol") : ServiceReader.getProtocol(root);
+    return new Scenario.Rider(
+        readCalls(section),
+        section.get("cooperative").readBoolean(),
+        protocol.readEnum(Scenario.Rider.Protocol.class));
+  }
+
   private static Scenario.Calls readCalls(Field section) {
     return new Scenario.Calls(
         section.get("timeout").readDuration(MIN_TIMEOUT),
@@ -258,6 +267,10 @@ final class ScenarioReader {
   }
 
   private int readScaledCount(Field field) {
+    return readScaledCount(field, scale);
+  }
+
+  static int readScaledCount(Field field, double scale) {
     long count = Math.round(scale * field.readInt(1, Integer.MAX_VALUE));
     return (int) Math.max(1, Math.min(Integer.MAX_VALUE, count));
   }

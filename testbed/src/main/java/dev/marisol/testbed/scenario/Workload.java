@@ -1,11 +1,42 @@
 package dev.marisol.testbed.scenario;
 
+import java.util.List;
+
 /**
  * The rider traffic, after scaling.
  *
- * @param bookingShare the share of requests that are bookings; the rest are availability reads
+ * @param bookingShare the share of all requests of a healthy run that are bookings; the rest are
+ *     availability reads
  * @param trainSkew Zipf exponent over trains
  * @param daySkew Zipf exponent over days
+ * @param populations empty if all riders are alike, anonymous, and send single requests
  */
 public record Workload(
-    int riders, RateProfile rateProfile, double bookingShare, double trainSkew, double daySkew) {}
+    int riders,
+    RateProfile rateProfile,
+    double bookingShare,
+    double trainSkew,
+    double daySkew,
+    List<Population> populations) {
+
+  /** Creates a workload without populations. */
+  public Workload(
+      int riders, RateProfile rateProfile, double bookingShare, double trainSkew, double daySkew) {
+    this(riders, rateProfile, bookingShare, trainSkew, daySkew, List.of());
+  }
+
+  /** Returns this workload divided into {@code newPopulations}, which decide its booking share. */
+  Workload withPopulations(List<Population> newPopulations) {
+    if (newPopulations.isEmpty()) {
+      return this;
+    }
+    double sum =
+        newPopulations.stream().mapToDouble(each -> each.share() * each.bookingShare()).sum();
+    return new Workload(riders, rateProfile, Math.min(1, sum), trainSkew, daySkew, newPopulations);
+  }
+
+  /** Returns whether any population has a journey. */
+  public boolean hasJourneys() {
+    return populations.stream().anyMatch(population -> population.journey() != null);
+  }
+}

@@ -43,9 +43,11 @@ random_faults:
   types: [restart, flush, pause, partition, delay, slowdown, surge]
 actions: []
 
+populations: []
 variants: []
 service: null
 # The empty mappings take keys of their own.
+journeys: {}
 autoscaler: {}
 control_parameters: {}
 expect: {}

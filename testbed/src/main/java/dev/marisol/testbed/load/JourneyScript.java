@@ -1,0 +1,52 @@
+package dev.marisol.testbed.load;
+
+import dev.marisol.runtime.Message;
+import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.Population;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the requests of a population are, for the chain or for a user's service. The journey engine
+ * decides when they are sent. Confined to one loop.
+ */
+interface JourneyScript {
+  /** What a rider does after an answer. */
+  enum Continuation {
+    /** Waits for the step's think time, and then sends the journey's next request. */
+    ADVANCE,
+
+    /** Sends another request for the same step at once, as after a redirect or a login. */
+    RESEND,
+
+    /** Treats the request as failed, as when the answer lacks a value that a later step needs. */
+    FAIL
+  }
+
+  /** The values of one journey, such as its cookies. One without any can be shared. */
+  interface Session {
+    /**
+     * Returns the next request.
+     *
+     * @param step null in a population without a journey, where {@code request} gives the kind
+     * @param request has the journey's key, and a new request id in each call
+     */
+    Message createRequest(Journey.@Nullable Step step, Arrival request);
+
+    /** Receives the answer to the last request. It is not called for a request that failed. */
+    Continuation onAnswer(Message reply);
+  }
+
+  /**
+   * Begins a journey, or the single request of a population without one.
+   *
+   * @param clientId positive, and distinct from those of every other population
+   */
+  Session openSession(Population population, long clientId);
+
+  /**
+   * Returns whether a journey can begin at any step. If so, the journeys that would be in progress
+   * at time zero begin there. If not, they begin at their first step, so that the rate rises to its
+   * steady value over the length of a journey, unless the period has a lead-in.
+   */
+  boolean canSkipSteps();
+}
