@@ -58,10 +58,13 @@ enum JvmProfile {
 
   /**
    * A generator that holds hundreds of thousands of open requests. ZGC would move them all at once,
-   * and put it up to a second behind its schedule. G1 moves them in pauses of about 10 ms.
+   * and put it up to a second behind its schedule. G1 moves them in pauses of about 10 ms. By
+   * default it would answer those pauses by growing a heap that is a tenth full, and would touch
+   * the new pages within a pause. See journal/million-requests.md.
    */
   COLLAPSING_GENERATOR(
-      "-XX:+UseG1GC -Xmn12m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"),
+      "-XX:+UseG1GC -Xmn12m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"
+          + " -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"),
 
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
