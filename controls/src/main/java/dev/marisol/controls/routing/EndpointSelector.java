@@ -19,7 +19,8 @@ import java.util.random.RandomGenerator;
  * does not depend on the traffic, so its difference counts against {@code scale} instead.
  *
  * <p>The home belongs to a cell of eight neighbours, and a call leaves that only if none there is
- * healthy. A suspect endpoint is the last resort, and one that is down is never chosen. See
+ * healthy. Cells and round-robin groups never span two {@linkplain #setPartitions partitions}. A
+ * suspect endpoint is the last resort, and one that is down is never chosen. See
  * journal/client-stack.md.
  */
 public final class EndpointSelector {
@@ -65,9 +66,11 @@ public final class EndpointSelector {
   private final Balancing balancing;
   private final double scaleNanos;
   private final RandomGenerator random;
-  private final int cellSize;
   private final AtomicLong selectionCount = new AtomicLong();
   private volatile boolean countsFailures = true;
+
+  /** By endpoint index, its partition. */
+  private volatile List<Partition> partitions;
 
   /** Creates a selector with a scale of 50 ms, on the system clock. */
   public EndpointSelector(List<? extends Candidate> candidates, Balancing balancing) {
@@ -99,7 +102,18 @@ public final class EndpointSelector {
     this.balancing = balancing;
     this.scaleNanos = (double) scale.toNanos();
     this.random = random;
-    this.cellSize = Math.min(MAX_CELL_SIZE, candidates.size());
+    this.partitions = Partition.createAll(List.of(0), candidates.size());
+  }
+
+  /**
+   * Divides the endpoints into partitions of consecutive indexes, of which there is one by default.
+   * A call then stays in its home's partition while that has a healthy endpoint, so a caller whose
+   * keys all have their home in one partition needs no connection to the others.
+   *
+   * @param firstIndexes the first index of each partition, in ascending order from 0
+   */
+  public void setPartitions(List<Integer> firstIndexes) {
+    partitions = Partition.createAll(firstIndexes, candidates.length);
   }
 
   /** Sets whether failures add to an endpoint's cost, as they do by default. */
@@ -126,7 +140,9 @@ public final class EndpointSelector {
    */
   public int selectEndpoint(int homeIndex, int substituteHash, Route route, boolean isRetry) {
     int firstIndex = balancing == Balancing.AFFINITY ? homeIndex : selectNextInGroup(homeIndex);
-    int cellStart = getCellStart(firstIndex);
+    Partition partition = partitions.get(firstIndex);
+    int cellSize = partition.getCellSize();
+    int cellStart = partition.getCellStart(firstIndex);
 
     int bestIndex = firstIndex;
     double bestCost = getCostNanos(firstIndex, route);
@@ -177,7 +193,9 @@ public final class EndpointSelector {
 
   /** Returns whether a selection depends on its {@code homeIndex}. */
   public boolean usesHome() {
-    return balancing == Balancing.AFFINITY || candidates.length >= 2 * MAX_CELL_SIZE;
+    return balancing == Balancing.AFFINITY
+        || candidates.length >= 2 * MAX_CELL_SIZE
+        || partitions.get(0).size() < candidates.length;
   }
 
   /** Notes that the endpoint at {@code index} answered a call. */
@@ -202,8 +220,10 @@ public final class EndpointSelector {
    */
   public boolean hasShorterQueue(int index) {
     double maxNanos = candidates[index].getBacklogNanos() / 2.0 - IGNORED_SHARE * scaleNanos / 2;
-    int cellStart = getCellStart(index);
-    for (int other = cellStart; maxNanos > 0 && other < cellStart + cellSize; other++) {
+    Partition partition = partitions.get(index);
+    int cellStart = partition.getCellStart(index);
+    int cellEnd = cellStart + partition.getCellSize();
+    for (int other = cellStart; maxNanos > 0 && other < cellEnd; other++) {
       if (candidates[other].getHealth() == Health.HEALTHY
           && candidates[other].getBacklogNanos() < maxNanos) {
         return true;
@@ -217,14 +237,13 @@ public final class EndpointSelector {
   }
 
   private int selectNextInGroup(int homeIndex) {
-    int groupStart = getRoundRobinGroup(homeIndex, candidates.length) * MAX_CELL_SIZE;
-    int remainingCount = candidates.length - groupStart;
+    Partition partition = partitions.get(homeIndex);
+    int groupStart =
+        partition.start()
+            + getRoundRobinGroup(homeIndex - partition.start(), partition.size()) * MAX_CELL_SIZE;
+    int remainingCount = partition.start() + partition.size() - groupStart;
     int groupSize = remainingCount < 2 * MAX_CELL_SIZE ? remainingCount : MAX_CELL_SIZE;
     return groupStart + (int) (selectionCount.getAndIncrement() % groupSize);
-  }
-
-  private int getCellStart(int index) {
-    return Math.min(index - index % cellSize, candidates.length - cellSize);
   }
 
   private synchronized double drawShare() {

@@ -8,7 +8,10 @@ public record CacheLayout(ChainSettings settings, CacheControls controls) {
   /** All near caches together hold at most this share of the cache tier's entries. */
   static final double NEAR_SHARE = 0.25;
 
-  /** One gateway's edge cache holds at most this share of the keys that the cache tier can hold. */
+  /**
+   * One gateway's edge cache holds at most this share of the keys that the cache tier can hold,
+   * divided by the cell count. So routing by cell does not raise its hit ratio.
+   */
   private static final double EDGE_SHARE = 0.1;
 
   /**
@@ -39,7 +42,9 @@ public record CacheLayout(ChainSettings settings, CacheControls controls) {
     long keyCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     double share = mayEvict() ? EVICTING_EDGE_SHARE : EDGE_SHARE;
     return controls.hasEdgeCache()
-        ? (int) (share * (double) keyCount) / settings.gatewayStage().eventLoopCount()
+        ? (int) (share * (double) keyCount)
+            / settings.gatewayStage().eventLoopCount()
+            / settings.topology().cells()
         : 0;
   }
 

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A node's copy of every shard's change feed, which all its caches share. */
+/**
+ * A node's copy of every shard's change feed, which all its caches share. A feed that the node does
+ * not poll proves nothing.
+ */
 public final class ChangeFeeds {
   private final ChangeFeed[] feeds;
   private final List<ChangeFeed.Listener> listeners = new ArrayList<>();
@@ -31,21 +34,21 @@ public final class ChangeFeeds {
     listeners.add(listener);
   }
 
-  PollRelay createPoll() {
-    List<Long> versions = new ArrayList<>(feeds.length);
-    for (ChangeFeed feed : feeds) {
-      versions.add(feed.getVersion());
-    }
-    return new PollRelay(versions);
+  /** Returns a poll for the shards from {@code firstShard} up to {@code endShard}. */
+  PollRelay createPoll(int firstShard, int endShard) {
+    return new PollRelay(
+        firstShard,
+        Arrays.stream(feeds, firstShard, endShard).map(ChangeFeed::getVersion).toList());
   }
 
   /** Leaves shards out once the reply has {@link Changes#MAX_SALES}; the next poll gets them. */
   RelayedChanges answerPoll(PollRelay poll) {
-    List<ShardChanges> shards = new ArrayList<>(feeds.length);
+    List<ShardChanges> shards = new ArrayList<>();
     int saleCount = 0;
-    int shardCount = Math.min(feeds.length, poll.versions().size());
-    for (int shard = 0; shard < shardCount && saleCount < Changes.MAX_SALES; shard++) {
-      Changes changes = feeds[shard].findChanges(poll.versions().get(shard));
+    int firstShard = poll.firstShard();
+    int endShard = Math.min(feeds.length, firstShard + poll.versions().size());
+    for (int shard = firstShard; shard < endShard && saleCount < Changes.MAX_SALES; shard++) {
+      Changes changes = feeds[shard].findChanges(poll.versions().get(shard - firstShard));
       if (changes != null) {
         shards.add(new ShardChanges(shard, feeds[shard].getCurrentAtNanos(), changes));
         saleCount += changes.sales().size();

@@ -5,14 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Which nodes poll the store, and how often one node polls. With a 2 s staleness bound a shard gets
- * 16 polls a second, and at most 107 while feeds lag, at any size. See journal/feed-relays.md.
+ * Which nodes poll the shards of one cell, and how often one node polls. With a 2 s staleness bound
+ * a shard gets 16 polls a second from each of its cells, and at most 107 while feeds lag, at any
+ * size. See journal/feed-relays.md.
  *
  * @param mayPollStore false for a gateway, which forwards the reads that its feed cannot prove
  * @param otherRelays the node indexes of the other relays and of one spare, in the order to try
@@ -37,9 +42,9 @@ record FeedPlan(
   /** Bounds the direct polls of a tier to 25 a second for each shard. */
   private static final long DIRECT_INTERVAL_NANOS_PER_NODE = MILLISECONDS.toNanos(40);
 
-  static FeedPlan of(KeyRouter router, int nodeIndex, long maxStalenessNanos) {
-    List<Integer> relays = listRelays(router);
-    List<Integer> bookingNodes = router.listServingNodes(Tier.BOOKING);
+  static FeedPlan of(KeyRouter router, int cell, int nodeIndex, long maxStalenessNanos) {
+    List<Integer> relays = listRelays(router, cell);
+    List<Integer> bookingNodes = listNodes(router, cell, Tier.BOOKING, Comparator.naturalOrder());
     boolean isRelay = relays.remove(Integer.valueOf(nodeIndex));
     Collections.rotate(relays, nodeIndex);
     if (bookingNodes.size() > 2) {
@@ -47,7 +52,7 @@ record FeedPlan(
       relays.add(bookingNodes.get(2 + nodeIndex % (bookingNodes.size() - 2)));
       relays.remove(Integer.valueOf(nodeIndex));
     }
-    int tierSize = router.listServingNodes(router.getTopology().getTier(nodeIndex)).size();
+    int tierSize = router.listCellNodes(router.getTopology().getTier(nodeIndex), cell).size();
     long relayIntervalNanos = getRelayIntervalNanos(maxStalenessNanos);
     long intervalNanos =
         isRelay
@@ -72,16 +77,11 @@ record FeedPlan(
 
   /**
    * Two booking nodes and two cache nodes, in turns, so that the loss of a tier costs one attempt.
-   * They are at opposite ends of their tiers, which puts them on different hosts. A node that was
-   * added later is a relay only if too few of the original ones remain.
+   * They are at opposite ends of the cell, which puts them on different hosts.
    */
-  static List<Integer> listRelays(KeyRouter router) {
-    List<Integer> bookingNodes = router.listServingNodes(Tier.BOOKING);
-    List<Integer> cacheNodes =
-        router.listServingNodes(Tier.CACHE).stream()
-            .sorted(
-                Comparator.comparingInt(node -> router.getTopology().isSpare(node) ? node : -node))
-            .toList();
+  static List<Integer> listRelays(KeyRouter router, int cell) {
+    List<Integer> bookingNodes = listNodes(router, cell, Tier.BOOKING, Comparator.naturalOrder());
+    List<Integer> cacheNodes = listNodes(router, cell, Tier.CACHE, Comparator.reverseOrder());
     List<Integer> relays = new ArrayList<>(List.of(bookingNodes.get(0), cacheNodes.get(0)));
     if (bookingNodes.size() > 1) {
       relays.add(bookingNodes.get(1));
@@ -90,5 +90,24 @@ record FeedPlan(
       relays.add(cacheNodes.get(1));
     }
     return relays;
+  }
+
+  /**
+   * Returns the node indexes of a cell's nodes. Those that it started with come first, in {@code
+   * order}, so another is a relay only if too few of them remain.
+   */
+  private static List<Integer> listNodes(
+      KeyRouter router, int cell, Tier tier, Comparator<Integer> order) {
+    Topology topology = router.getTopology();
+    Predicate<Integer> isOriginal =
+        index ->
+            index < topology.countNodes(tier)
+                && router.getCells().listInitialCells(tier, index).anyMatch(other -> other == cell);
+    Set<Integer> indexes = router.listCellNodes(tier, cell);
+    return Stream.concat(
+            indexes.stream().filter(isOriginal).sorted(order),
+            indexes.stream().filter(isOriginal.negate()))
+        .map(index -> topology.getNodeIndex(tier, index))
+        .toList();
   }
 }

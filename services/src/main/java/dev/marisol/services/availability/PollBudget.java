@@ -5,6 +5,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Topology;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the polls that go before a shard's queries at their rate in the steady state. A lagging
@@ -21,7 +22,13 @@ public final class PollBudget {
   public PollBudget(Topology topology, long maxStalenessNanos, NanoClock clock) {
     this.clock = clock;
     this.windowNanos = FeedPlan.getRelayIntervalNanos(maxStalenessNanos);
-    this.nanosPerPoll = windowNanos / FeedPlan.listRelays(KeyRouter.createInitial(topology)).size();
+    KeyRouter router = KeyRouter.createInitial(topology);
+    int maxCellCount =
+        IntStream.range(0, topology.storeShards())
+            .map(router.getCells()::countCellsOfShard)
+            .max()
+            .orElse(1);
+    this.nanosPerPoll = windowNanos / maxCellCount / FeedPlan.listRelays(router, 0).size();
     this.spentUntilNanos = clock.nanoTime();
   }
 

@@ -44,7 +44,7 @@ public final class BookingService implements Service, CacheHolder {
       Metrics metrics,
       BookingControls controls) {
 
-    this.downstream = new Downstream(settings.topology(), controls);
+    this.downstream = new Downstream(settings.topology(), nodeIndex, controls);
     this.poller =
         new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
     this.reader =

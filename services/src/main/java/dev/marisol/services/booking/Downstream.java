@@ -7,6 +7,7 @@ import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A booking node's clients of the cache and store tiers, addressed by key. */
 final class Downstream {
   private final Topology topology;
+  private final int nodeIndex;
   private final CallStacks calls;
   private final List<ShardClient> shards;
   private final List<Destination> retryingShards = new ArrayList<>();
@@ -27,8 +29,9 @@ final class Downstream {
   private final long closeDelayNanos;
   private KeyRouter router;
 
-  Downstream(Topology topology, BookingControls controls) {
+  Downstream(Topology topology, int nodeIndex, BookingControls controls) {
     this.topology = topology;
+    this.nodeIndex = nodeIndex;
     this.calls = controls.calls();
     this.shards = ShardClient.createAll(topology, Tier.BOOKING, calls.getEndpoints());
     for (ShardClient shard : shards) {
@@ -41,8 +44,14 @@ final class Downstream {
     this.router = KeyRouter.createInitial(topology);
   }
 
+  /** Connects to the shards of this node's cells. The others are found when a call needs them. */
   void start() {
-    shards.forEach(ShardClient::keepAlive);
+    Cells cells = router.getCells();
+    for (int cell : router.listCells(nodeIndex)) {
+      shards
+          .subList(cells.getFirstShard(cell), cells.getEndShard(cell))
+          .forEach(ShardClient::keepAlive);
+    }
   }
 
   /**
@@ -52,6 +61,7 @@ final class Downstream {
    */
   void setMembership(KeyRouter newRouter, int bookingIndex) {
     router = newRouter;
+    start();
     ChainMembership membership = router.getMembership();
     Set<Integer> members = membership.cacheNodes().listMembers();
     for (int index = 0; index < caches.length; index++) {

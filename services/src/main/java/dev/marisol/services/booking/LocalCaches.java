@@ -144,8 +144,9 @@ final class LocalCaches implements CacheHolder {
     if (!controls.ranksLoads()) {
       return 0;
     }
-    // This node gets all forwarded reads of its keys, or else a sample of those of all keys.
-    double keyShare = controls.hasKeyAffinity() ? quota.getHashShare() : 1;
+    // This node gets all forwarded reads of its keys, or else a sample of those of its cell's keys.
+    double keyShare =
+        controls.hasKeyAffinity() ? quota.getHashShare() * layout.settings().topology().cells() : 1;
     return read.edgeShare() == 0 || keyShare == 0
         ? count
         : Math.max(count, (int) (read.edgeShare() / keyShare * popularity.getTotalCount()));

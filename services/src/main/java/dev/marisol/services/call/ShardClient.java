@@ -25,6 +25,7 @@ import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
@@ -51,6 +52,9 @@ public final class ShardClient implements Destination {
 
   /** How long calls are held when the age of an outage is unknown, as after a start or a pause. */
   private static final long DISCOVERY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The same for a client that is first used by a call, and has no connection yet. */
+  private static final long CONNECT_NANOS = MILLISECONDS.toNanos(40);
 
   private static final int SLOW_LEADER_FACTOR = 4;
   private static final long SLOW_LEADER_MARGIN_NANOS = MILLISECONDS.toNanos(30);
@@ -79,6 +83,10 @@ public final class ShardClient implements Destination {
   private boolean isSearching;
   private @Nullable Timer searchTimer;
   private boolean hasComplained;
+  private boolean isKeptAlive;
+
+  /** True while the client is not kept alive and has never searched. */
+  private boolean isUnused = true;
 
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
     this.loop = endpoints.environment().loop();
@@ -109,8 +117,11 @@ public final class ShardClient implements Destination {
     this.statusRoundTripNanos = new long[replicas.length];
     this.hasFailover = failover != null;
     this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
-    this.searchNanos =
-        Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * topology.countNodes(clientTier));
+    int clientCount =
+        topology.countNodes(clientTier)
+            * new Cells(topology).countCellsOfShard(shard)
+            / topology.cells();
+    this.searchNanos = Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * clientCount);
     this.confirmedNanos = loop.nanoTime() - (hasFailover ? holdNanos : 0);
     this.firstSearchNanos = loop.nanoTime();
     this.searchEndNanos = firstSearchNanos;
@@ -160,7 +171,7 @@ public final class ShardClient implements Destination {
       return Health.HEALTHY;
     }
     long nowNanos = loop.nanoTime();
-    return (nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos)
+    return (isUnused || nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos)
             && !isInMinority()
         ? Health.SUSPECT
         : Health.DOWN;
@@ -170,13 +181,21 @@ public final class ShardClient implements Destination {
    * Confirms the leader regularly from now on, so that a loss is known before a request needs it.
    */
   public void keepAlive() {
+    if (!isKeptAlive) {
+      isKeptAlive = true;
+      isUnused = false;
+      confirmLeader();
+    }
+  }
+
+  private void confirmLeader() {
     long idleNanos = loop.nanoTime() - confirmedNanos;
     if (findLeader() == null) {
       searchLeader();
     } else if (idleNanos >= KEEP_ALIVE_NANOS) {
       probeReplica(leaderReplica);
     }
-    loop.schedule(KEEP_ALIVE_NANOS - idleNanos % KEEP_ALIVE_NANOS, this::keepAlive);
+    loop.schedule(KEEP_ALIVE_NANOS - idleNanos % KEEP_ALIVE_NANOS, this::confirmLeader);
   }
 
   /** Asks every replica who leads, and repeats that until a healthy leader is known. */
@@ -185,6 +204,11 @@ public final class ShardClient implements Destination {
       return;
     }
     isSearching = true;
+    if (isUnused) {
+      isUnused = false;
+      // A call for another cell's key waits while the connections open.
+      discoveryEndNanos = loop.nanoTime() + CONNECT_NANOS;
+    }
     hasComplained = false;
     if (hasFailover
         && leaderReplica != StoreMessage.NO_LEADER

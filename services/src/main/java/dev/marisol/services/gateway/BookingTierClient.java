@@ -26,10 +26,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
-/** A gateway's {@link LoadBalancer} over the booking nodes of its membership. */
+/**
+ * A gateway's {@link LoadBalancer} over the booking nodes of its membership. It keeps connections
+ * only to those of the gateway's own cells, and connects to another when a call first needs it.
+ */
 final class BookingTierClient implements BalancedTier {
   private final ChainSettings settings;
+  private final int nodeIndex;
   private final EndpointFactory endpoints;
   private final EndpointSelector.Balancing balancing;
 
@@ -39,16 +46,21 @@ final class BookingTierClient implements BalancedTier {
   private KeyRouter router;
   private ServingNodes serving;
 
-  BookingTierClient(ChainSettings settings, GatewayService.Controls controls) {
+  /** The serving nodes of this gateway's cells. The others may never have been measured. */
+  private List<BookingNode> cellNodes;
+
+  BookingTierClient(ChainSettings settings, int nodeIndex, GatewayService.Controls controls) {
     this.settings = settings;
+    this.nodeIndex = nodeIndex;
     endpoints = controls.calls().getEndpoints();
     balancing = controls.balancing();
     router = KeyRouter.createInitial(settings.topology());
     serving = new ServingNodes();
+    cellNodes = listNodes(router::listCellNodes);
   }
 
   void start() {
-    nodes.values().forEach(node -> node.endpoint.keepAlive());
+    listNodes(router::listCellMembers).forEach(node -> node.endpoint.keepAlive());
   }
 
   /** Connects to new members, and disconnects from former ones once their calls have ended. */
@@ -65,7 +77,8 @@ final class BookingTierClient implements BalancedTier {
         endpoints.environment().loop().schedule(settings.riderTimeoutNanos(), endpoint::close);
       }
     }
-    members.forEach(index -> getNode(index).endpoint.keepAlive());
+    cellNodes = listNodes(router::listCellNodes);
+    start();
   }
 
   @Override
@@ -85,12 +98,30 @@ final class BookingTierClient implements BalancedTier {
 
   @Override
   public long getRoundTripNanos() {
-    return serving.balancer.getRoundTripNanos();
+    return findMinimum(BookingNode::getRoundTripNanos);
   }
 
   @Override
   public long getBacklogNanos() {
-    return serving.balancer.getBacklogNanos();
+    return findMinimum(BookingNode::getBacklogNanos);
+  }
+
+  private long findMinimum(ToLongFunction<BookingNode> measure) {
+    return cellNodes.stream()
+        .filter(node -> node.getHealth() == Health.HEALTHY)
+        .mapToLong(measure)
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the booking nodes that {@code indexesOfCell} gives for this gateway's cells. */
+  private List<BookingNode> listNodes(BiFunction<Tier, Integer, Set<Integer>> indexesOfCell) {
+    return router.listCells(nodeIndex).stream()
+        .flatMap(cell -> indexesOfCell.apply(Tier.BOOKING, cell).stream())
+        .distinct()
+        .sorted()
+        .map(this::getNode)
+        .toList();
   }
 
   private BookingNode getNode(int tierIndex) {
@@ -116,6 +147,12 @@ final class BookingTierClient implements BalancedTier {
               new FailoverTimes(settings.riderTimeoutNanos()).getBalancingScale(),
               loop,
               endpoints.environment().random());
+      // Added nodes join the last cell, and so does a single node that remains of a later one.
+      selector.setPartitions(
+          IntStream.range(0, settings.topology().cells())
+              .mapToObj(router.getCells()::getFirstBookingNode)
+              .filter(index -> index == 0 || index < owners.last())
+              .toList());
       selector.setCountsFailures(endpoints.failover() != null);
       balancer =
           new LoadBalancer<>(

@@ -9,9 +9,12 @@ import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
+import dev.marisol.services.protocol.StatusMessage.LoadSummary;
+import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -49,7 +52,7 @@ final class CapacityAdvertiser {
   private static final double MAX_CHANCE_RATIO = 1.25;
 
   private final Topology topology;
-  private final int ownIndex;
+  private final LoadSurvey.Surveyor surveyor;
   private final EventLoop loop;
   private final Environment environment;
   private final CacheLayout caches;
@@ -74,7 +77,6 @@ final class CapacityAdvertiser {
   private int storeSampleCount;
 
   CapacityAdvertiser(CacheLayout caches, int ownIndex, Environment environment) {
-    this.ownIndex = ownIndex;
     ChainSettings settings = caches.settings();
     this.topology = settings.topology();
     this.loop = environment.loop();
@@ -82,8 +84,10 @@ final class CapacityAdvertiser {
     this.caches = caches;
     this.router = KeyRouter.createInitial(topology);
     this.intervalNanos =
-        Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes());
+        Math.max(
+            MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes() / topology.cells());
     this.clients = new RpcClient[topology.countSlots()];
+    this.surveyor = new LoadSurvey.Surveyor(ownIndex, clients, new int[topology.cells()]);
     this.bookingCounts = new double[topology.storeShards()];
     this.surveyedNanos = loop.nanoTime() - intervalNanos;
     Arrays.setAll(clients, nodeIndex -> new RpcClient(environment, nodeIndex));
@@ -120,18 +124,37 @@ final class CapacityAdvertiser {
     }
     waiters.add(responder);
     if (waiters.size() == 1) {
-      new LoadSurvey(router, ownIndex, this::finishSurvey).start(clients);
+      int ownCell = router.listCells(surveyor.nodeIndex()).stream().findFirst().orElse(0);
+      new LoadSurvey(
+              router, surveyor, new SurveyCells(ownCell, topology.cells()), this::finishSurvey)
+          .start(/* samplesPopularity= */ true);
     }
   }
 
+  /** Surveys {@code cells} for another gateway. */
+  void surveyCells(SurveyCells cells, Responder responder) {
+    if (cells.firstCell() >= topology.cells() || cells.cellCount() > topology.cells()) {
+      responder.reply(Refusal.UNAVAILABLE);
+      return;
+    }
+    new LoadSurvey(router, surveyor, cells, survey -> responder.reply(summarizeLoads(survey)))
+        .start(/* samplesPopularity= */ false);
+  }
+
+  private LoadSummary summarizeLoads(LoadSurvey survey) {
+    return survey.summarizeLoads(
+        Arrays.stream(bookingCounts).mapToObj(count -> count / Math.max(1, sampleCount)).toList());
+  }
+
   private void finishSurvey(LoadSurvey survey) {
-    double utilization = survey.getUtilization();
+    LoadSummary summary = summarizeLoads(survey);
+    // The cells whose delegate did not answer are taken to be like the others.
+    double answerRate = summary.answerRate() * topology.cells() / summary.cellCount();
+    double utilization = summary.utilization();
     if (utilization > 0) {
       // The answers of a saturated chain include second answers to hedged requests.
       double capacity =
-          utilization < 1
-              ? survey.getAnswerRate() / utilization
-              : SATURATED_UTILIZATION * survey.getAnswerRate();
+          utilization < 1 ? answerRate / utilization : SATURATED_UTILIZATION * answerRate;
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       // Nor may a survey without answers, in which the gateways were too busy to report.
       boolean isUnsaturated = utilization < SATURATED_UTILIZATION;
@@ -143,11 +166,11 @@ final class CapacityAdvertiser {
             new RefillBound(caches, router)
                 .limitCapacity(
                     capacity,
-                    smoothStoreCapacity(survey.getStoreCapacity()),
-                    Arrays.stream(bookingCounts)
-                        .map(count -> count / Math.max(1, sampleCount))
+                    smoothStoreCapacity(topology.storeShards() * summary.shardCapacity()),
+                    summary.bookingShares().stream()
+                        .mapToDouble(share -> share)
                         .summaryStatistics(),
-                    survey.getAnswerRate(),
+                    answerRate,
                     survey.listPopularityReports());
       }
       advertisedCapacity = Math.round(Math.min(capacity, unsaturatedCapacity));

@@ -22,6 +22,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
+import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.FreeList;
@@ -77,7 +78,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.controls = controls;
     this.metrics = controls.calls().getEndpoints().metrics();
 
-    this.bookingTier = new BookingTierClient(settings, controls);
+    this.bookingTier = new BookingTierClient(settings, nodeIndex, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), nodeIndex, environment);
     RequestHandler bookingCalls = controls.calls().wrapBookingTier(bookingTier, this::deliverReply);
@@ -146,6 +147,8 @@ public final class GatewayService implements Service, CacheHolder {
       handleRiderRequest(riderRequest, context, responder);
     } else if (request instanceof ReadCapacity) {
       advertiser.readCapacity(responder);
+    } else if (request instanceof SurveyCells cells) {
+      advertiser.surveyCells(cells, responder);
     } else {
       responder.reply(Refusal.UNAVAILABLE);
     }

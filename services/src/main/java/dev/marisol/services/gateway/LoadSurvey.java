@@ -5,24 +5,36 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
+import dev.marisol.services.protocol.StatusMessage.LoadSummary;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
+import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.settings.Tier;
-import dev.marisol.services.settings.Topology;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** One round of load reports from all nodes, and of popularity reports from some booking nodes. */
+/**
+ * One round of load reports from the nodes of some cells. The gateway that runs it asks the nodes
+ * of the first cell, and delegates the other cells to at most {@link #MAX_DELEGATE_COUNT} gateways,
+ * which do the same. So its calls do not grow with the chain.
+ */
 final class LoadSurvey {
+  private static final int MAX_DELEGATE_COUNT = 4;
+
+  /** For a node's report, and for each further level of delegates. */
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
   /** A throttled gateway would otherwise time out on its own report, and advertise 0. */
@@ -31,91 +43,175 @@ final class LoadSurvey {
   /** Keys are hashed to booking nodes, so a few of them stand for all. */
   private static final int MAX_SAMPLED_BOOKING_NODES = 16;
 
-  private final Topology topology;
+  /**
+   * What the surveys of one gateway share.
+   *
+   * @param clients indexed by node
+   * @param failureCounts by cell, how often its delegate did not answer. It selects the next one
+   */
+  record Surveyor(int nodeIndex, RpcClient[] clients, int[] failureCounts) {}
+
   private final KeyRouter router;
-  private final int ownIndex;
+  private final Surveyor surveyor;
+  private final SurveyCells cells;
+  private final int chainCellCount;
   private final Consumer<LoadSurvey> onDone;
-  private final LoadReport[] loads;
+  private final Map<Integer, LoadReport> loadsByNode = new TreeMap<>();
   private final Map<Integer, PopularityReport> popularityByNode = new TreeMap<>();
+  private final List<LoadSummary> delegatedSummaries = new ArrayList<>();
   private int openCount;
 
-  LoadSurvey(KeyRouter router, int ownIndex, Consumer<LoadSurvey> onDone) {
+  LoadSurvey(KeyRouter router, Surveyor surveyor, SurveyCells cells, Consumer<LoadSurvey> onDone) {
     this.router = router;
-    this.ownIndex = ownIndex;
-    this.topology = router.getTopology();
+    this.surveyor = surveyor;
+    this.cells = cells;
+    this.chainCellCount = router.getCells().getCount();
     this.onDone = onDone;
-    this.loads = new LoadReport[topology.countSlots()];
-    Arrays.fill(loads, new LoadReport(0, 0, 0));
   }
 
-  /** Asks {@code clients}, which are indexed by node. */
-  void start(RpcClient[] clients) {
+  /**
+   * With {@code samplesPopularity}, it also asks some booking nodes for their popularity reports.
+   */
+  void start(boolean samplesPopularity) {
+    // A cell's part of a tier can be empty, so the survey holds one count until all calls are sent.
+    openCount++;
     for (Tier tier : Tier.values()) {
-      listNodes(tier).forEach(nodeIndex -> askNode(clients, nodeIndex, new ReadLoad()));
+      listNodes(tier).forEach(nodeIndex -> askNode(nodeIndex, new ReadLoad()));
     }
-    listNodes(Tier.BOOKING)
-        .limit(MAX_SAMPLED_BOOKING_NODES)
-        .forEach(nodeIndex -> askNode(clients, nodeIndex, new ReadPopularity()));
-  }
-
-  double getAnswerRate() {
-    return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum();
-  }
-
-  /**
-   * Returns that of the busiest node, whose keys or riders cannot use the spare capacity of others.
-   * It exceeds 1 if more arrives than can be served.
-   */
-  double getUtilization() {
-    return Arrays.stream(loads)
-        .filter(load -> load.capacity() > 0)
-        .mapToDouble(load -> load.arrivalRate() / load.capacity())
-        .max()
-        .orElse(0);
+    listNodes(Tier.BOOKING).stream()
+        .limit(samplesPopularity ? MAX_SAMPLED_BOOKING_NODES : 0)
+        .forEach(nodeIndex -> askNode(nodeIndex, new ReadPopularity()));
+    int otherCount = cells.cellCount() - 1;
+    int delegateCount = Math.min(MAX_DELEGATE_COUNT, otherCount);
+    for (int index = 0; index < delegateCount; index++) {
+      int start = index * otherCount / delegateCount;
+      int end = (index + 1) * otherCount / delegateCount;
+      delegateCells(new SurveyCells((cells.firstCell() + 1 + start) % chainCellCount, end - start));
+    }
+    endCall();
   }
 
   /**
-   * Returns the queries per second of all shards if each were the busiest, or 0 if no replica is
-   * serving.
+   * Returns the summary of all cells that answered.
+   *
+   * @param bookingShares those of this gateway's own requests, which stand for its cell's
    */
-  double getStoreCapacity() {
-    return topology.storeShards()
-        * listNodes(Tier.STORE)
-            .mapToObj(nodeIndex -> loads[nodeIndex])
+  LoadSummary summarizeLoads(List<Double> bookingShares) {
+    Optional<LoadReport> busiestShard =
+        listLoads(Tier.STORE)
             .filter(load -> load.arrivalRate() > 0 && load.capacity() > 0)
-            .max(Comparator.comparingDouble(load -> load.arrivalRate() / load.capacity()))
-            .map(LoadReport::capacity)
-            .orElse(0.0);
+            .max(Comparator.comparingDouble(LoadSurvey::getUtilization));
+    LoadSummary ownSummary =
+        new LoadSummary(
+            1,
+            listLoads(Tier.GATEWAY).mapToDouble(LoadReport::answerRate).sum(),
+            loadsByNode.values().stream().mapToDouble(LoadSurvey::getUtilization).max().orElse(0),
+            busiestShard.map(LoadSurvey::getUtilization).orElse(0.0),
+            busiestShard.map(LoadReport::capacity).orElse(0.0),
+            bookingShares);
+    return delegatedSummaries.stream().reduce(ownSummary, LoadSurvey::mergeSummaries);
   }
 
   List<RefillBound.RatedReport> listPopularityReports() {
     return popularityByNode.entrySet().stream()
         .map(
             entry ->
-                new RefillBound.RatedReport(entry.getValue(), loads[entry.getKey()].arrivalRate()))
+                new RefillBound.RatedReport(
+                    entry.getValue(), getLoad(entry.getKey()).arrivalRate()))
         .toList();
   }
 
-  private IntStream listNodes(Tier tier) {
-    return router.listServingNodes(tier).stream().mapToInt(Integer::intValue);
+  private static LoadSummary mergeSummaries(LoadSummary first, LoadSummary second) {
+    double answerRate = first.answerRate() + second.answerRate();
+    double secondWeight = answerRate == 0 ? 0 : second.answerRate() / answerRate;
+    LoadSummary busierStore = second.shardUtilization() > first.shardUtilization() ? second : first;
+    return new LoadSummary(
+        first.cellCount() + second.cellCount(),
+        answerRate,
+        Math.max(first.utilization(), second.utilization()),
+        busierStore.shardUtilization(),
+        busierStore.shardCapacity(),
+        IntStream.range(0, first.bookingShares().size())
+            .mapToObj(
+                shard ->
+                    (1 - secondWeight) * first.bookingShares().get(shard)
+                        + secondWeight * second.bookingShares().get(shard))
+            .toList());
   }
 
-  private void askNode(RpcClient[] clients, int nodeIndex, Message request) {
+  private static double getUtilization(LoadReport load) {
+    return load.capacity() > 0 ? load.arrivalRate() / load.capacity() : 0;
+  }
+
+  private Stream<LoadReport> listLoads(Tier tier) {
+    return listNodes(tier).stream().map(this::getLoad);
+  }
+
+  private LoadReport getLoad(int nodeIndex) {
+    return loadsByNode.getOrDefault(nodeIndex, new LoadReport(0, 0, 0));
+  }
+
+  /** Returns the first cell's even part of a tier, so that no node is counted for two cells. */
+  private List<Integer> listNodes(Tier tier) {
+    List<Integer> nodes = router.listServingNodes(tier);
+    return nodes.subList(
+        cells.firstCell() * nodes.size() / chainCellCount,
+        (cells.firstCell() + 1) * nodes.size() / chainCellCount);
+  }
+
+  private void askNode(int nodeIndex, Message request) {
+    sendCall(
+        nodeIndex,
+        request,
+        nodeIndex == surveyor.nodeIndex() ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS,
+        reply -> {
+          if (reply instanceof LoadReport load) {
+            loadsByNode.put(nodeIndex, load);
+          } else if (reply instanceof PopularityReport report && !report.groups().isEmpty()) {
+            popularityByNode.put(nodeIndex, report);
+          }
+        });
+  }
+
+  /** The first choice is a gateway in the middle of the cell, which gets only that cell's keys. */
+  private void delegateCells(SurveyCells delegated) {
+    int cell = delegated.firstCell();
+    List<Integer> gateways = List.copyOf(router.listCellNodes(Tier.GATEWAY, cell));
+    int position =
+        Math.floorMod(gateways.size() / 2 + surveyor.failureCounts()[cell], gateways.size());
+    long timeoutNanos = TIMEOUT_NANOS;
+    for (int count = delegated.cellCount();
+        count > 0;
+        count = (count + MAX_DELEGATE_COUNT - 2) / MAX_DELEGATE_COUNT) {
+      timeoutNanos += TIMEOUT_NANOS;
+    }
+    sendCall(
+        router.getTopology().getNodeIndex(Tier.GATEWAY, gateways.get(position)),
+        delegated,
+        timeoutNanos,
+        reply -> {
+          if (reply instanceof LoadSummary summary
+              && summary.bookingShares().size() == router.getTopology().storeShards()) {
+            delegatedSummaries.add(summary);
+          } else {
+            surveyor.failureCounts()[cell]++;
+          }
+        });
+  }
+
+  /** Passes a failure to {@code responder} as a refusal. */
+  private void sendCall(int nodeIndex, Message request, long timeoutNanos, Responder responder) {
     openCount++;
-    clients[nodeIndex].call(
+    Responder counted =
+        reply -> {
+          responder.reply(reply);
+          endCall();
+        };
+    surveyor.clients()[nodeIndex].call(
         request,
         RequestContext.DEFAULT,
-        nodeIndex == ownIndex ? OWN_TIMEOUT_NANOS : TIMEOUT_NANOS,
-        ReplyHandler.of(
-            reply -> {
-              if (reply instanceof LoadReport load) {
-                loads[nodeIndex] = load;
-              } else if (reply instanceof PopularityReport report && !report.groups().isEmpty()) {
-                popularityByNode.put(nodeIndex, report);
-              }
-              endCall();
-            },
-            failure -> endCall()));
+        timeoutNanos,
+        ReplyHandler.of(counted::reply, failure -> counted.reply(Refusal.UNAVAILABLE)));
   }
 
   private void endCall() {

@@ -55,7 +55,7 @@ record RefillBound(CacheLayout caches, KeyRouter router) {
     }
     double nodesPerReport = (double) router.listServingNodes(Tier.BOOKING).size() / reports.size();
     List<KeyGroup> groups = new ArrayList<>();
-    double nearEntryCount = caches.countEdgeEntries();
+    double nearEntryCount = (double) caches.countEdgeEntries() * router.getCells().getCount();
     double forwardedShare = 1;
     if (nearEntryCount > 0 && answerRate > nodesPerReport * totalRate) {
       // The booking nodes hardly see the keys of the edge caches, so those are a group of their

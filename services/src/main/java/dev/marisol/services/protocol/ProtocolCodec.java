@@ -18,12 +18,14 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
+import dev.marisol.services.protocol.StatusMessage.LoadSummary;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
+import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.FailedCall;
@@ -154,8 +156,10 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(Changes.class, ProtocolCodec::writeChanges, ProtocolCodec::readChanges),
     new Format<>(
         PollRelay.class,
-        (message, output) -> writeList(message.versions(), output, output::writeLong),
-        input -> new PollRelay(readList(input, input::readLong))),
+        (message, output) ->
+            writeList(
+                message.versions(), output.writeShort(message.firstShard()), output::writeLong),
+        input -> new PollRelay(input.readUnsignedShort(), readList(input, input::readLong))),
     new Format<>(
         RelayedChanges.class,
         (message, output) ->
@@ -264,6 +268,30 @@ public final class ProtocolCodec implements MessageCodec {
             new PopularityReport(
                 input.readInt(),
                 readList(input, () -> new KeyGroup(input.readDouble(), input.readDouble())))),
+    new Format<>(
+        SurveyCells.class,
+        (message, output) -> output.writeShort(message.firstCell()).writeShort(message.cellCount()),
+        input -> new SurveyCells(input.readUnsignedShort(), input.readUnsignedShort())),
+    new Format<>(
+        LoadSummary.class,
+        (message, output) ->
+            writeList(
+                message.bookingShares(),
+                output
+                    .writeShort(message.cellCount())
+                    .writeDouble(message.answerRate())
+                    .writeDouble(message.utilization())
+                    .writeDouble(message.shardUtilization())
+                    .writeDouble(message.shardCapacity()),
+                output::writeDouble),
+        input ->
+            new LoadSummary(
+                input.readUnsignedShort(),
+                input.readDouble(),
+                input.readDouble(),
+                input.readDouble(),
+                input.readDouble(),
+                readList(input, input::readDouble))),
     new Format<>(ReadCapacity.class, (message, output) -> {}, input -> new ReadCapacity()),
     new Format<>(
         Capacity.class,

@@ -8,9 +8,10 @@ public sealed interface RelayMessage extends Message {
   /**
    * Answered at once by {@link RelayedChanges}.
    *
-   * @param versions by shard, as in {@link StoreMessage.PollChanges}
+   * @param versions of consecutive shards from {@code firstShard}, as in {@link
+   *     StoreMessage.PollChanges}
    */
-  record PollRelay(List<Long> versions) implements RelayMessage {}
+  record PollRelay(int firstShard, List<Long> versions) implements RelayMessage {}
 
   /** The shards whose feed the relay can continue without a gap. */
   record RelayedChanges(List<ShardChanges> shards) implements RelayMessage {

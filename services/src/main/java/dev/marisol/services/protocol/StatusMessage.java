@@ -36,6 +36,31 @@ public sealed interface StatusMessage extends Message {
    */
   record PopularityReport(int nearEntryCount, List<KeyGroup> groups) implements StatusMessage {}
 
+  /**
+   * Answered by a gateway, with the {@link LoadSummary} of {@code cellCount} consecutive cells. The
+   * first cell follows the last.
+   */
+  record SurveyCells(int firstCell, int cellCount) implements StatusMessage {}
+
+  /**
+   * The load reports of some cells' nodes.
+   *
+   * @param cellCount the cells that were surveyed
+   * @param answerRate the sum over their gateways
+   * @param utilization that of the busiest node. It exceeds 1 if more arrives than can be served
+   * @param shardUtilization that of the busiest shard, or 0 if no replica is serving
+   * @param shardCapacity that shard's queries per second, or 0 if no replica is serving
+   * @param bookingShares by shard, the share of these cells' requests that no cache can answer
+   */
+  record LoadSummary(
+      int cellCount,
+      double answerRate,
+      double utilization,
+      double shardUtilization,
+      double shardCapacity,
+      List<Double> bookingShares)
+      implements StatusMessage {}
+
   /** Answered by a gateway, with {@link Capacity}. */
   record ReadCapacity() implements StatusMessage {}
 

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 /**
  * Maps keys to shards, and to the nodes with which a chain starts. The shard hash is part of the
  * store's disk format. Cache and booking nodes divide one hash range, so that a booking node's keys
- * are on few cache nodes. With {@link CachePlacement#ALIGNED} it is the shards' range.
+ * are on few cache nodes. Except with {@link CachePlacement#INDEPENDENT}, it is the shards' range.
  */
 public final class Placement {
   /** The size of the hash range that the booking and cache nodes divide. */
@@ -29,8 +29,8 @@ public final class Placement {
 
   /** Returns the index within the cache tier of the node that holds {@code key}. */
   public static int getCacheNode(int key, Topology topology) {
-    if (topology.cachePlacement() == CachePlacement.INDEPENDENT) {
-      return hashToRange(CACHE_SALT + key, topology.cacheNodes());
+    if (topology.cachePlacement() != CachePlacement.ALIGNED) {
+      return (int) ((getHash(key, topology) * topology.cacheNodes()) >>> 32);
     }
     int shard = getShard(key, topology);
     int firstNode = getFirstAlignedNode(shard, topology);
@@ -46,7 +46,7 @@ public final class Placement {
 
   /** Returns the position of {@code key} in the hash range of the booking and cache nodes. */
   public static long getHash(int key, Topology topology) {
-    long salt = topology.cachePlacement() == CachePlacement.ALIGNED ? SHARD_SALT : CACHE_SALT;
+    long salt = topology.cachePlacement() == CachePlacement.INDEPENDENT ? CACHE_SALT : SHARD_SALT;
     return HashCommon.murmurHash3(salt + key) >>> 32;
   }
 
@@ -70,7 +70,7 @@ public final class Placement {
   }
 
   private static CacheRange getCacheRange(int cacheIndex, Topology topology) {
-    if (topology.cachePlacement() == CachePlacement.INDEPENDENT) {
+    if (topology.cachePlacement() != CachePlacement.ALIGNED) {
       return new CacheRange(cacheIndex, cacheIndex + 1L, topology.cacheNodes());
     }
     int shardCount = topology.storeShards();

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
  *
  * <p>A <em>slot</em> is a node index, whether or not a process runs there. It always has the same
  * tier and name.
+ *
+ * @param cells the number of {@link Cells}
  */
 public record Topology(
     int gateways,
@@ -17,6 +19,7 @@ public record Topology(
     int cacheNodes,
     int storeShards,
     int replicas,
+    int cells,
     CachePlacement cachePlacement,
     Spares spares) {
 
@@ -41,11 +44,25 @@ public record Topology(
       int storeShards,
       int replicas,
       CachePlacement cachePlacement) {
-    this(gateways, bookingNodes, cacheNodes, storeShards, replicas, cachePlacement, Spares.NONE);
+    this(
+        gateways,
+        bookingNodes,
+        cacheNodes,
+        storeShards,
+        replicas,
+        Cells.getDefaultCount(gateways, bookingNodes),
+        cachePlacement,
+        Spares.NONE);
   }
 
   public Topology(int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
-    this(gateways, bookingNodes, cacheNodes, storeShards, replicas, CachePlacement.INDEPENDENT);
+    this(
+        gateways,
+        bookingNodes,
+        cacheNodes,
+        storeShards,
+        replicas,
+        CachePlacement.getDefault(Cells.getDefaultCount(gateways, bookingNodes)));
   }
 
   /** Returns this topology with the spares that let each tier grow to {@code maxCountOfTier}. */
@@ -58,6 +75,7 @@ public record Topology(
         cacheNodes,
         storeShards,
         replicas,
+        cells,
         cachePlacement,
         new Spares(
             spareCount.applyAsInt(Tier.GATEWAY),

@@ -47,7 +47,7 @@ class ChangeFeedsTest {
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
         RelayedChanges reply =
-            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll());
+            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll(0, 1));
         replies.add(() -> node.applyReply(reply));
       } else if (action == 23) {
         nodes[random.nextInt(SUBSCRIBER_COUNT)] = createCheckedFeeds(ledger);
@@ -67,8 +67,8 @@ class ChangeFeedsTest {
     ChangeFeeds relay = new ChangeFeeds(1, true, () -> clockNanos);
     relay.getFeed(0).applyChanges(new Changes(100, List.of(), 7), 0);
 
-    assertThat(relay.answerPoll(new PollRelay(List.of(99L))).shards()).isEmpty();
-    assertThat(relay.answerPoll(new PollRelay(List.of(101L))).shards())
+    assertThat(relay.answerPoll(new PollRelay(0, List.of(99L))).shards()).isEmpty();
+    assertThat(relay.answerPoll(new PollRelay(0, List.of(101L))).shards())
         .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of(), 7)));
   }
 
@@ -79,7 +79,7 @@ class ChangeFeedsTest {
         new RelayedChanges(List.of(new ShardChanges(9, 0, new Changes(5, List.of(), 7)))));
 
     assertThat(relay.getFeed(0).getVersion()).isEqualTo(PollChanges.LATEST);
-    assertThat(relay.answerPoll(new PollRelay(List.of())).shards()).isEmpty();
+    assertThat(relay.answerPoll(new PollRelay(0, List.of())).shards()).isEmpty();
   }
 
   private ChangeFeeds createCheckedFeeds(List<Sale> ledger) {

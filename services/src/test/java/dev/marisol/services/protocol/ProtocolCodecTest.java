@@ -20,12 +20,14 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
+import dev.marisol.services.protocol.StatusMessage.LoadSummary;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
+import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.FailedCall;
@@ -74,7 +76,9 @@ class ProtocolCodecTest {
           new FillToken(-3, 4),
           new EntryCount(7),
           new PollChanges(6),
-          new PollRelay(List.of(1L, PollChanges.LATEST)),
+          new PollRelay(3, List.of(1L, PollChanges.LATEST)),
+          new SurveyCells(2, 5),
+          new LoadSummary(3, 45_000, 0.9, 0.8, 1000, List.of(0.002, 0.0)),
           new RelayedChanges(
               List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)), -9)))),
           new Changes(7, List.of(new Sale(8, 9)), -9),

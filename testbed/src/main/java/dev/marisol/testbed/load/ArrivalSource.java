@@ -6,6 +6,7 @@ import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 
 /**
  * A seeded Poisson process of the requests of one {@link Demand} for one {@link KeyGroup}. It draws
@@ -20,6 +21,7 @@ final class ArrivalSource {
 
   private final Demand demand;
   private final KeyGroup group;
+  private final IntPredicate isOwnKey;
   private final int index;
   private final double emptyBlockProbability;
   private final SplittableRandom random;
@@ -27,12 +29,21 @@ final class ArrivalSource {
   /**
    * Creates a source.
    *
+   * @param isOwnKey whether this generator sends a key. Others that have keys of {@code group} draw
+   *     the same arrivals, and keep the rest
    * @param index the position of this source among the sources of all generators
    * @param emptyBlockProbability {@code exp(-m)}, where m is the mean number of arrivals in a block
    */
-  ArrivalSource(Demand demand, KeyGroup group, int index, double emptyBlockProbability, long seed) {
+  ArrivalSource(
+      Demand demand,
+      KeyGroup group,
+      IntPredicate isOwnKey,
+      int index,
+      double emptyBlockProbability,
+      long seed) {
     this.demand = demand;
     this.group = group;
+    this.isOwnKey = isOwnKey;
     this.index = index;
     this.emptyBlockProbability = emptyBlockProbability;
     random = new SplittableRandom(seed);
@@ -56,7 +67,9 @@ final class ArrivalSource {
           booking && random.nextBoolean()
               ? random.nextInt(scenario.inventory().seats())
               : BookSeat.ANY_SEAT;
-      block.addArrival(positions[rank], index * ID_COUNT + rank, key, gateway, rider, seat);
+      if (isOwnKey.test(key)) {
+        block.addArrival(positions[rank], index * ID_COUNT + rank, key, gateway, rider, seat);
+      }
     }
   }
 

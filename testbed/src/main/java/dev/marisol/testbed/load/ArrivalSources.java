@@ -7,7 +7,6 @@ import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Divides the offered load into independent {@link ArrivalSource}s, and selects those of one event
@@ -18,7 +17,7 @@ final class ArrivalSources {
   private final Scenario scenario;
   private final KeyTables tables;
   private final List<KeyGroup> groups;
-  private final boolean[] isOwnGroup;
+  private final OwnedKeys ownKeys;
   private final LoopShare share;
 
   /**
@@ -33,11 +32,7 @@ final class ArrivalSources {
     this.share = share;
     tables = new KeyTables(scenario);
     groups = KeyGroup.listGroups(scenario.inventory());
-    Set<KeyGroup> ownGroups = partition.selectGroups(scenario.inventory(), tables);
-    isOwnGroup = new boolean[groups.size()];
-    for (int index = 0; index < isOwnGroup.length; index++) {
-      isOwnGroup[index] = ownGroups.contains(groups.get(index));
-    }
+    ownKeys = new OwnedKeys(scenario, tables, partition);
   }
 
   Scenario getScenario() {
@@ -50,18 +45,23 @@ final class ArrivalSources {
     int totalCount = 0;
     int generatorSourceCount = 0;
     for (Demand demand : Demand.listDemands(scenario, tables, mix)) {
-      for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
-        KeyGroup group = groups.get(groupIndex);
+      for (KeyGroup group : groups) {
         double meanCount = blockSize * demand.getShare(group);
         int sourceCount = (int) Math.ceil(meanCount / ArrivalSource.MAX_MEAN_COUNT);
-        if (isOwnGroup[groupIndex]) {
+        if (ownKeys.hasKeysOf(group)) {
           // StrictMath gives the same arrivals on every host and JDK.
           double emptyBlockProbability = StrictMath.exp(-meanCount / sourceCount);
           for (int index = totalCount; index < totalCount + sourceCount; index++) {
             if (generatorSourceCount++ % share.loopCount() == share.loopIndex()) {
               long sourceSeed = LoadSeeds.deriveSeed(seed, index);
               sources.add(
-                  new ArrivalSource(demand, group, index, emptyBlockProbability, sourceSeed));
+                  new ArrivalSource(
+                      demand,
+                      group,
+                      ownKeys.createFilter(group),
+                      index,
+                      emptyBlockProbability,
+                      sourceSeed));
             }
           }
         }

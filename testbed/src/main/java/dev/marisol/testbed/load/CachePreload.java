@@ -5,6 +5,7 @@ import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
@@ -82,28 +83,51 @@ public final class CachePreload {
   }
 
   private void sampleGateways() {
-    IntList keys = partitionKeys(1, key -> 0).get(0);
-    WarmState state =
-        copyMostRead(
-            sampleCounts(Tier.GATEWAY, keys, distribution::getProbability),
-            layout.countEdgeEntries());
+    Cells cells = new Cells(topology);
+    List<IntArrayList> keysByCell = partitionKeys(cells.getCount(), cells::getCellOfKey);
+    Map<List<Integer>, WarmState> statesByCells = new HashMap<>();
     for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
-      statesByNode.put(nodeIndex, state);
+      statesByNode.put(
+          nodeIndex,
+          statesByCells.computeIfAbsent(
+              cells.listInitialCells(Tier.GATEWAY, nodeIndex).boxed().toList(),
+              ownCells -> {
+                IntList keys = new IntArrayList();
+                ownCells.forEach(cell -> keys.addAll(keysByCell.get(cell)));
+                return copyMostRead(
+                    sampleCounts(Tier.GATEWAY, keys, distribution::getProbability),
+                    layout.countEdgeEntries());
+              }));
     }
   }
 
+  /** Returns the first booking node of those that take turns with the one at {@code index}. */
+  private int findRoundRobinGroup(int index) {
+    Cells cells = new Cells(topology);
+    int cell = cells.getCellOfHash(Placement.getFirstHash(Tier.BOOKING, index, topology));
+    int start = cells.getFirstBookingNode(cell);
+    return start
+        + EndpointSelector.MAX_CELL_SIZE
+            * EndpointSelector.getRoundRobinGroup(
+                index - start, cells.getFirstBookingNode(cell + 1) - start);
+  }
+
   private void sampleBookingTier(Scenario.Cache cache) {
-    // A key that the gateways hold arrives once per gateway and lifetime.
+    // A key that the gateways hold arrives once per gateway of its cell and lifetime.
     BitSet gatewayKeys = new BitSet();
-    getState(0).keys().forEach(gatewayKeys::set);
+    for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
+      getState(nodeIndex).keys().forEach(gatewayKeys::set);
+    }
     double refillShare =
-        topology.gateways() / (readRate * cache.getEntryLifetime().toNanos() / 1e9);
+        (double) topology.gateways()
+            / topology.cells()
+            / (readRate * cache.getEntryLifetime().toNanos() / 1e9);
     IntToDoubleFunction weight =
         key -> Math.min(distribution.getProbability(key), gatewayKeys.get(key) ? refillShare : 1);
     IntUnaryOperator getGroup =
         layout.controls().hasKeyAffinity()
             ? IntUnaryOperator.identity()
-            : index -> EndpointSelector.getRoundRobinGroup(index, topology.bookingNodes());
+            : this::findRoundRobinGroup;
 
     List<IntArrayList> keysByGroup =
         partitionKeys(

@@ -1,20 +1,12 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.services.settings.Inventory;
 import dev.marisol.testbed.scenario.Demand;
-import dev.marisol.testbed.scenario.KeyDistribution;
-import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The keys that one generator sends. Every attempt on a key comes from one generator, so that the
@@ -57,12 +49,6 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
 
   /** Ordinary skew gives a generator up to this much more than an even share. */
   private static final double TOLERATED_EXCESS = 0.3;
-
-  /**
-   * A group counts as at least this fraction of the mean group. Otherwise one generator would get
-   * all the groups that a high skew leaves idle, and so all of a surge on cold keys.
-   */
-  private static final double MIN_GROUP_WEIGHT = 0.25;
 
   public KeyPartition {
     if (generatorIndex < 0 || generatorIndex >= generatorCount) {
@@ -109,13 +95,17 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     }
     OfferedLoad load = OfferedLoad.fromScenario(scenario);
     KeyTables tables = new KeyTables(scenario);
-    Set<KeyGroup> groups = selectGroups(scenario.inventory(), tables);
+    OwnedKeys keys = new OwnedKeys(scenario, tables, this);
     Map<OfferedLoad.Mix, Double> sharesByMix = new HashMap<>();
     double peakRate = 0;
     for (OfferedLoad.Level level : load.listExtremeLevels()) {
       double share =
           sharesByMix.computeIfAbsent(
-              level.mix(), mix -> sumShares(Demand.listDemands(scenario, tables, mix), groups));
+              level.mix(),
+              mix ->
+                  Demand.listDemands(scenario, tables, mix).stream()
+                      .mapToDouble(keys::getShare)
+                      .sum());
       peakRate = Math.max(peakRate, level.rate() * share);
     }
     double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
@@ -128,34 +118,5 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** Returns the attempts of a request to size for. The bounds keep the process count sane. */
   private static int countAttempts(Scenario scenario) {
     return 1 + Math.min(Math.max(scenario.rider().calls().retries(), 3), 7);
-  }
-
-  /**
-   * Returns the key groups of this generator. In order of falling load under the workload's own
-   * skew, each group goes to the generator that has the least load so far.
-   */
-  Set<KeyGroup> selectGroups(Inventory inventory, KeyTables tables) {
-    KeyDistribution keys = tables.getWorkloadKeys(Set.of());
-    List<KeyGroup> groups = new ArrayList<>(KeyGroup.listGroups(inventory));
-    groups.sort(Comparator.<KeyGroup>comparingDouble(keys::getProbability).reversed());
-    double[] shares = new double[generatorCount];
-    Set<KeyGroup> selected = new LinkedHashSet<>();
-    for (KeyGroup group : groups) {
-      int owner = 0;
-      for (int index = 1; index < generatorCount; index++) {
-        owner = shares[index] < shares[owner] ? index : owner;
-      }
-      shares[owner] += Math.max(keys.getProbability(group), MIN_GROUP_WEIGHT / groups.size());
-      if (owner == generatorIndex) {
-        selected.add(group);
-      }
-    }
-    return selected;
-  }
-
-  private static double sumShares(List<Demand> demands, Set<KeyGroup> groups) {
-    return demands.stream()
-        .flatMapToDouble(demand -> groups.stream().mapToDouble(demand::getShare))
-        .sum();
   }
 }

@@ -62,7 +62,8 @@ final class ReadBackPhase {
             MIN_WINDOW_COUNT);
     int maxWindow = Math.max(countOpenReads(scenario.store()) / windowCount, MIN_SHARD_WINDOW);
     for (int shard = 0; shard < shardCount; shard++) {
-      int gateway = (shard + partition.generatorIndex()) % gateways.size();
+      int gateway =
+          context.routes().selectGatewayOfShard(shard, shard + partition.generatorIndex());
       readersByShard.add(new PacedReader(loop, gateways, gateway, maxWindow));
     }
   }

@@ -121,6 +121,7 @@ final class RiderClient {
     private final Arrival arrival;
     private final Message message;
     private int nextGateway;
+    private int triedGatewayCount;
     private int attemptCount;
     private int openCount;
     private @Nullable Timer timer;
@@ -197,7 +198,7 @@ final class RiderClient {
     }
 
     private void advanceGateway() {
-      nextGateway = routes.selectNextGateway(arrival, nextGateway);
+      nextGateway = routes.selectNextGateway(arrival, nextGateway, ++triedGatewayCount);
     }
 
     private void countOutcome(Attempt attempt) {
@@ -264,7 +265,8 @@ final class RiderClient {
       public void onFailure(CallFailure failure) {
         if (!policy.failover()) {
           advanceGateway();
-        } else if (failure == CallFailure.NOT_SENT && connectCount < routes.countGateways()) {
+        } else if (failure == CallFailure.NOT_SENT
+            && connectCount < routes.countTriesOfAllGateways()) {
           callNextGateway();
           return;
         }
@@ -283,6 +285,9 @@ final class RiderClient {
           scheduleAttempt(RiderPolicy.NEVER, endNanos);
         } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
+          if (policy.failover()) {
+            nextGateway = routes.selectGatewayAfterShed(arrival, nextGateway);
+          }
           scheduleRetry(Outcome.UNAVAILABLE, endNanos);
         } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);

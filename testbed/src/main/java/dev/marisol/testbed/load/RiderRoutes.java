@@ -4,6 +4,7 @@ import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.membership.RangeTable;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -13,15 +14,25 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The membership as one loop of a generator knows it. It stands for the weighted DNS records from
- * which riders pick a gateway, and so says nothing about a gateway's health. Gateways are named by
- * their index within the tier. Confined to one loop.
+ * The membership as one loop of a generator knows it. It stands for the weighted DNS records of
+ * each {@linkplain Cells cell}, from which riders pick a gateway, and so says nothing about a
+ * gateway's health. Gateways are named by their index within the tier. Confined to one loop.
  */
 final class RiderRoutes {
+  /**
+   * The gateways of its key's cell that a rider tries before any other. A cell of six has two in
+   * each of three zones, so the third is never in a zone that has failed twice.
+   */
+  private static final int MAX_TRIES_IN_CELL = 3;
+
   private final Topology topology;
+  private final Cells cells;
 
   /** For each gateway of the initial topology, and then for the end, the first hash. */
   private final long[] initialStarts;
+
+  /** The same for each cell. */
+  private final long[] cellStarts;
 
   private KeyRouter router;
   private RangeTable gateways;
@@ -32,10 +43,16 @@ final class RiderRoutes {
   /** By gateway, the result of a binary search for it in {@link #servingGateways}. */
   private int[] positions;
 
+  /** By cell, the gateways that get its traffic, in ascending order. */
+  private int[][] gatewaysByCell;
+
   RiderRoutes(Topology topology) {
     this.topology = topology;
+    cells = new Cells(topology);
     initialStarts = new long[topology.gateways() + 1];
     Arrays.setAll(initialStarts, index -> Placement.getFirstHash(Tier.GATEWAY, index, topology));
+    cellStarts = new long[cells.getCount() + 1];
+    Arrays.setAll(cellStarts, cells::getFirstHash);
     applyMembership(ChainMembership.createInitial(topology));
   }
 
@@ -54,31 +71,88 @@ final class RiderRoutes {
     return servingGateways.length;
   }
 
-  /** Returns the gateway of an arrival, which is the one that it drew until the tier changes. */
+  /** Returns the number of tries in which a rider visits every gateway. */
+  int countTriesOfAllGateways() {
+    return servingGateways.length + (cells.getCount() == 1 ? 0 : MAX_TRIES_IN_CELL);
+  }
+
+  /**
+   * Returns the gateway of an arrival. The gateway that it drew is a position among all riders,
+   * which is scaled to the hash range of its key's cell.
+   */
   int selectFirstGateway(Arrival arrival) {
     long start = initialStarts[arrival.gateway()];
     long size = initialStarts[arrival.gateway() + 1] - start;
     long fraction = HashCommon.mix(arrival.requestId()) >>> 33;
-    return gateways.getOwner(start + ((fraction * size) >>> 31));
+    long position = start + ((fraction * size) >>> 31);
+    int cell = cells.getCellOfKey(arrival.key());
+    long cellSize = cellStarts[cell + 1] - cellStarts[cell];
+    return gateways.getOwner(cellStarts[cell] + ((position * cellSize) >>> Integer.SIZE));
   }
 
   /**
-   * Returns the gateway that follows {@code gateway}. A rider visits the others in turn, from a
-   * seeded one, so that a failed gateway's riders spread evenly and none is tried twice before all
-   * have been.
+   * Returns the gateway that follows {@code gateway}, which was try number {@code tryCount}. A
+   * rider visits the others of the cell in turn, from a seeded one, so that a failed gateway's
+   * riders spread evenly. After {@link #MAX_TRIES_IN_CELL} it visits all gateways in turn, from one
+   * of an adjacent cell.
    */
-  int selectNextGateway(Arrival arrival, int gateway) {
-    int count = servingGateways.length;
-    int first = positions[selectFirstGateway(arrival)];
-    int current = positions[gateway];
+  int selectNextGateway(Arrival arrival, int gateway, int tryCount) {
+    int[] cellGateways = gatewaysByCell[cells.getCellOfKey(arrival.key())];
+    int count = cellGateways.length;
+    int current = Arrays.binarySearch(cellGateways, gateway);
+    if (cells.getCount() > 1) {
+      int maxTryCount = Math.min(MAX_TRIES_IN_CELL, count);
+      if (current < 0 || tryCount > maxTryCount) {
+        return servingGateways[
+            (positions[findServingGateway(gateway)] + 1) % servingGateways.length];
+      }
+      if (tryCount == maxTryCount) {
+        return selectAdjacentGateway(arrival);
+      }
+    }
+    int first = Arrays.binarySearch(cellGateways, selectFirstGateway(arrival));
     if (count == 1 || current < 0) {
-      return servingGateways[first];
+      return cellGateways[first];
     }
     int offset =
         current == first
             ? Math.floorMod(HashCommon.murmurHash3(arrival.requestId()), count - 1)
             : Math.floorMod(current - first, count) % (count - 1);
-    return servingGateways[(first + 1 + offset) % count];
+    return cellGateways[(first + 1 + offset) % count];
+  }
+
+  /**
+   * Returns the gateway for the retry of a first attempt that its gateway shed. One popular key can
+   * overload all gateways of a cell, so that is {@code nextGateway} only if there is no other cell.
+   */
+  int selectGatewayAfterShed(Arrival arrival, int nextGateway) {
+    return cells.getCount() == 1 ? nextGateway : selectAdjacentGateway(arrival);
+  }
+
+  /** Returns a gateway of a cell that has keys of {@code shard}. {@code offset} selects which. */
+  int selectGatewayOfShard(int shard, int offset) {
+    int cell =
+        cells.getCellOfHash((2L * shard + 1) * (Placement.HASH_COUNT / 2) / topology.storeShards());
+    return cells.getCount() == 1
+        ? offset % positions.length
+        : gatewaysByCell[cell][offset % gatewaysByCell[cell].length];
+  }
+
+  /**
+   * Returns a seeded gateway of the two cells beside that of the arrival's key, but not of that.
+   */
+  private int selectAdjacentGateway(Arrival arrival) {
+    int cell = cells.getCellOfKey(arrival.key());
+    long hash = HashCommon.murmurHash3(~arrival.requestId());
+    int[] candidates = gatewaysByCell[Math.floorMod(cell + (hash < 0 ? -1 : 1), cells.getCount())];
+    int gateway = candidates[0];
+    for (int step = 0; step < candidates.length; step++) {
+      gateway = candidates[Math.floorMod(hash + step, candidates.length)];
+      if (Arrays.binarySearch(gatewaysByCell[cell], gateway) < 0) {
+        break;
+      }
+    }
+    return gateway;
   }
 
   /** Returns {@code gateway} if it gets traffic, and otherwise one that does. */
@@ -108,5 +182,10 @@ final class RiderRoutes {
         IntStream.range(0, topology.countSlots(Tier.GATEWAY))
             .map(gateway -> Arrays.binarySearch(servingGateways, gateway))
             .toArray();
+    gatewaysByCell = new int[cells.getCount()][];
+    Arrays.setAll(
+        gatewaysByCell,
+        cell ->
+            router.listCellNodes(Tier.GATEWAY, cell).stream().mapToInt(index -> index).toArray());
   }
 }

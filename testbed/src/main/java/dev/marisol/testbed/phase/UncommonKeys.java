@@ -18,8 +18,8 @@ final class UncommonKeys {
 
   /**
    * The gateways could all hold different keys, and a request can try one gateway with each
-   * attempt. Each load change that has other popular keys adds those: a released day, a hot train,
-   * or the most probable keys of another skew.
+   * attempt, in each cell. Each load change that has other popular keys adds those: a released day,
+   * a hot train, or the most probable keys of another skew.
    */
   static BitSet findKeys(Scenario scenario) {
     Inventory inventory = scenario.inventory();
@@ -29,6 +29,7 @@ final class UncommonKeys {
                 scenario.topology().countSlots(Tier.GATEWAY),
                 scenario.rider().calls().retries() + 1L)
             * settings.gatewayStage().eventLoopCount()
+            * scenario.topology().cells()
             * ServiceControls.createCacheLayout(settings).countEdgeEntries();
     BitSet keys = new BitSet();
     if (entryCount >= inventory.countKeys()) {

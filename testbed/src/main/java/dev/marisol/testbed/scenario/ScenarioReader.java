@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.CachePlacement;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
@@ -112,14 +113,30 @@ final class ScenarioReader {
   }
 
   private static Topology readTopology(Field section, Field placement) {
+    int gatewayCount = section.get("gateways").readInt(1, MAX_NODES);
+    int bookingNodeCount = section.get("booking_nodes").readInt(1, MAX_NODES);
+    Field cells = section.get("cells");
+    int cellCount =
+        cells.isAbsent()
+            ? Cells.getDefaultCount(gatewayCount, bookingNodeCount)
+            : cells.readInt(1, MAX_NODES);
+    if (cellCount > Math.min(gatewayCount, bookingNodeCount)) {
+      throw cells.createError(
+          "must be at most topology.gateways (%d) and topology.booking_nodes (%d)"
+              .formatted(gatewayCount, bookingNodeCount));
+    }
     Topology topology =
         new Topology(
-            section.get("gateways").readInt(1, MAX_NODES),
-            section.get("booking_nodes").readInt(1, MAX_NODES),
+            gatewayCount,
+            bookingNodeCount,
             section.get("cache_nodes").readInt(1, MAX_NODES),
             section.get("store_shards").readInt(1, MAX_NODES),
             Integer.parseInt(section.get("replicas").readChoice(List.of("1", "3", "5"))),
-            placement.readEnum(CachePlacement.class));
+            cellCount,
+            placement.isAbsent()
+                ? CachePlacement.getDefault(cellCount)
+                : placement.readEnum(CachePlacement.class),
+            Topology.Spares.NONE);
     if (topology.countNodes() > MAX_NODES) {
       throw findLargestCount(section, topology)
           .createError(

@@ -9,7 +9,8 @@ recovery_window: 60s
 scale: 1.0
 cpu_scale: null            # the scale
 
-topology: {gateways: 4, booking_nodes: 8, cache_nodes: 16, store_shards: 5, replicas: 3, spare_factor: 1}
+topology: {gateways: 4, booking_nodes: 8, cache_nodes: 16, store_shards: 5, replicas: 3, spare_factor: 1,
+           cells: null}    # one for each six gateways and six booking nodes
 inventory: {trains: 1400, days: 120, seats: 600}
 
 workload:
@@ -27,7 +28,8 @@ gateway: {timeout: 500ms, retries: 3, backoff: 0ms, max_concurrency: 131072, que
           event_loops: null}
 booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_timeout: 10s, capacity: null, cpu: null}
 # The TTL is set to reproduce a 92% hit ratio with the default key space and rate.
-cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, placement: independent, queue_timeout: 10s, capacity: null, cpu: null}
+cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, queue_timeout: 10s, capacity: null, cpu: null,
+          placement: null}   # independent with one cell, and contiguous with several
 store:   {capacity: 5000, service_time: 5ms, queue_timeout: 10s, cpu: null,
           distribution: uniform, booking_cost: 1, refusal_cost: 0, poll_cost: 0,
           repair_delay: null}   # 60s with --hosts, and no repair on one machine

@@ -7,7 +7,6 @@ import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
-import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,9 +41,9 @@ class KeyPartitionTest {
     int generatorCount = KeyPartition.countGenerators(scenario, ControlSet.OFF);
     for (int index = 0; index < generatorCount; index++) {
       KeyPartition partition = new KeyPartition(index, generatorCount);
-      Set<KeyGroup> groups = partition.selectGroups(scenario.inventory(), new KeyTables(scenario));
+      OwnedKeys keys = new OwnedKeys(scenario, new KeyTables(scenario), partition);
       assertThat(partition.countLoops(scenario, ControlSet.OFF))
-          .isEqualTo(groups.contains(hotGroup) ? expectedCount : 1);
+          .isEqualTo(keys.hasKeysOf(hotGroup) ? expectedCount : 1);
     }
   }
 }
