@@ -39,10 +39,16 @@ final class ArrivalStream {
   private double sliceStartPosition;
 
   ArrivalStream(ArrivalSources allSources, OfferedLoad load, long seed) {
+    this(allSources, load, seed, 0);
+  }
+
+  /** Creates a stream that begins at {@code startNanos}, or up to a millisecond earlier. */
+  ArrivalStream(ArrivalSources allSources, OfferedLoad load, long seed, long startNanos) {
     this.allSources = allSources;
     this.load = load;
     this.seed = seed;
-    level = load.getLevel(SLICE_NANOS / 2);
+    sliceStartNanos = Math.floorDiv(startNanos, SLICE_NANOS) * SLICE_NANOS;
+    level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
     replaceSources();
   }
 

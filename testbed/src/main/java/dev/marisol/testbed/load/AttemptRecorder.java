@@ -21,12 +21,12 @@ final class AttemptRecorder {
     this.history = history;
   }
 
-  void recordAttempt(Arrival arrival, Attempt attempt, @Nullable Message reply) {
+  void recordAttempt(Arrival arrival, Message request, Attempt attempt, @Nullable Message reply) {
     Outcome outcome = attempt.outcome();
     if (service != null) {
       history.writeServiceAttempt(
           attempt,
-          ServiceRequestFactory.selectKind(service, arrival),
+          service.requests().indexOf(((ServiceRequest) request).kind()),
           reply instanceof ServiceReply serviceReply
               ? serviceReply.response()
               : ServiceResponse.NONE);

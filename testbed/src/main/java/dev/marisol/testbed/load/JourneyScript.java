@@ -1,13 +1,14 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.testbed.scenario.Journey;
 import dev.marisol.testbed.scenario.Population;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the requests of a population are, for the chain or for a user's service. The journey engine
- * decides when they are sent. Confined to one loop.
+ * What the requests of a population are, for the chain or for a user's service. {@link
+ * JourneyEngine} decides when they are sent. Confined to one loop.
  */
 interface JourneyScript {
   /** What a rider does after an answer. */
@@ -17,6 +18,9 @@ interface JourneyScript {
 
     /** Sends another request for the same step at once, as after a redirect or a login. */
     RESEND,
+
+    /** Ends the journey, since the answer leaves nothing to buy. It is not lost. */
+    STOP,
 
     /** Treats the request as failed, as when the answer lacks a value that a later step needs. */
     FAIL
@@ -34,6 +38,17 @@ interface JourneyScript {
 
     /** Receives the answer to the last request. It is not called for a request that failed. */
     Continuation onAnswer(Message reply);
+  }
+
+  /** Returns the anonymous request of a scenario without populations. */
+  Message createRequest(Arrival arrival);
+
+  /** Returns {@code request} as one attempt sends it, with the latest ticket of the journey. */
+  Message addIdentity(Message request, long clientId, @Nullable String ticket);
+
+  /** Returns the ticket and the wait if {@code reply} comes from a waiting room. */
+  default @Nullable Queued findTicket(Message reply) {
+    return reply instanceof Queued queued ? queued : null;
   }
 
   /**

@@ -1,7 +1,8 @@
 package dev.marisol.testbed.load;
 
 /**
- * One generator's totals since the measured period began, for live progress.
+ * One generator's totals since the measured period began, for live progress. Only {@code
+ * requestCount} includes unwelcome populations, and requests that got a ticket of the waiting room.
  *
  * @param requestCount original requests sent
  * @param answeredCount requests that ended with an answer within the rider's timeout
@@ -17,6 +18,11 @@ public record LoadCounts(
     long earlyPendingCount,
     long earlyLostCount) {
   public static final LoadCounts NONE = new LoadCounts(0, 0, 0, 0, 0);
+
+  /** Returns these counts for a population whose outcomes are of no interest. */
+  LoadCounts removeOutcomes() {
+    return new LoadCounts(requestCount, 0, 0, 0, 0);
+  }
 
   LoadCounts add(LoadCounts other) {
     return new LoadCounts(

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
@@ -16,9 +15,10 @@ import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +40,19 @@ public final class LoadGenerator {
   private static final int MIN_OPEN_REQUEST_LIMIT = 64;
   private static final double MAX_BACKLOG_SECONDS = 0.1;
 
+  /** Warm-ups last seconds, and must run every step of a journey at its full rate. */
+  private static final Duration MAX_WARM_UP_JOURNEY_DURATION = Duration.ofMillis(200);
+
   private final EventLoop loop;
   private final Scenario scenario;
   private final ArrivalSources sources;
   private final LoadPeriod.Context context;
   private final RiderHistoryWriter history;
+  private final JourneyScript measuredScript;
+
+  /** Created in advance, since drawing the journeys in progress would delay the first requests. */
+  private final PeriodArrivals measuredArrivals;
+
   private int warmUpCount;
   private long skippedCount;
   private @Nullable LoadPeriod measuredPeriod;
@@ -78,7 +86,6 @@ public final class LoadGenerator {
     this.scenario = scenario;
     this.history = history;
     sources = new ArrivalSources(scenario, partition, share);
-    RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
     RiderRoutes routes = new RiderRoutes(scenario.topology());
     context =
         new LoadPeriod.Context(
@@ -86,12 +93,22 @@ public final class LoadGenerator {
             List.copyOf(gateways),
             routes,
             scenario,
-            policy,
+            scenario.listRiders().stream()
+                .map(rider -> RiderPolicy.fromRider(rider, controls))
+                .toList(),
             ServiceControls.createCacheLayout(scenario.toChainSettings(controls))
                 .controls()
                 .hasKeyAffinity(),
             partition,
             share);
+    measuredScript = selectScript(RequestFactory.MEASURED);
+    measuredArrivals =
+        PeriodArrivals.create(
+            sources,
+            OfferedLoad.fromScenario(scenario),
+            LoadSeeds.getArrivalSeed(scenario),
+            ChronoUnit.FOREVER.getDuration(),
+            measuredScript.canSkipSteps());
   }
 
   /** Sends {@code warmUp}. {@code onFinished} runs when none of its attempts is open. */
@@ -99,18 +116,23 @@ public final class LoadGenerator {
     warmUpCount++;
     double rate = warmUp.rateFactor() * scenario.workload().rateProfile().getMaxRate();
     OfferedLoad load = OfferedLoad.fromConstantRate(rate);
-    ArrivalStream stream =
-        new ArrivalStream(sources, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
-    RequestFactory requests =
-        new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-");
+    JourneyScript script =
+        selectScript(new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-"));
+    PeriodArrivals arrivals =
+        PeriodArrivals.create(
+            sources,
+            load,
+            LoadSeeds.getWarmUpSeed(scenario, warmUpCount),
+            MAX_WARM_UP_JOURNEY_DURATION,
+            script.canSkipSteps());
     long originNanos = loop.nanoTime();
     LoadPeriod period =
         new LoadPeriod(
             warmUp.riders() == WarmUpLoad.Riders.TIMING_OUT
                 ? context.withTimeout(EXPIRING_TIMEOUT_NANOS)
                 : context,
-            stream,
-            selectRequests(requests),
+            arrivals,
+            script,
             openNullHistory(),
             originNanos);
     if (warmUp.riders() == WarmUpLoad.Riders.BOUNDED) {
@@ -122,26 +144,27 @@ public final class LoadGenerator {
         originNanos + warmUp.durationNanos(),
         () -> {
           skippedCount += period.getSkippedCount();
-          period.getRiders().stopRetrying();
-          runWhen(period.getRiders()::isIdle, onFinished);
+          period.stopRetrying();
+          runWhen(period::isIdle, onFinished);
         });
   }
 
   /** Starts the recorded arrivals, with time zero at {@code originNanos}. */
   public void startMeasuring(long originNanos) {
-    ArrivalStream stream =
-        new ArrivalStream(
-            sources, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
     measuredPeriod =
-        new LoadPeriod(
-            context, stream, selectRequests(RequestFactory.MEASURED), history, originNanos);
+        new LoadPeriod(context, measuredArrivals, measuredScript, history, originNanos);
     measuredPeriod.start(CAPACITY_POLL_NANOS);
   }
 
   /** Ends the arrivals at {@code endNanos}. {@code onFinished} runs when no request is open. */
   public void stopAt(long endNanos, Runnable onFinished) {
     LoadPeriod period = getMeasuredPeriod();
-    period.stopAt(endNanos, () -> runWhen(period.getRiders()::isIdle, onFinished));
+    Runnable onIdle =
+        () -> {
+          period.cutOffJourneys();
+          onFinished.run();
+        };
+    period.stopAt(endNanos, () -> runWhen(period::isIdle, onIdle));
   }
 
   /** Reads every attempted booking back, closes the history, and runs {@code onFinished}. */
@@ -171,14 +194,14 @@ public final class LoadGenerator {
   }
 
   public LoadCounts getCounts() {
-    return measuredPeriod == null ? LoadCounts.NONE : measuredPeriod.getRiders().getCounts();
+    return measuredPeriod == null ? LoadCounts.NONE : measuredPeriod.getCounts();
   }
 
-  private Function<Arrival, Message> selectRequests(RequestFactory chainRequests) {
+  private JourneyScript selectScript(RequestFactory chainRequests) {
     ServiceSpec service = scenario.service();
     return service == null
-        ? chainRequests::createRequest
-        : new ServiceRequestFactory(service, context.partition())::createRequest;
+        ? chainRequests
+        : new ServiceRequestFactory(service, context.partition());
   }
 
   private LoadPeriod getMeasuredPeriod() {

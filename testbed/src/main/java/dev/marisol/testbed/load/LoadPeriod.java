@@ -4,73 +4,90 @@ import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One arrival stream with its riders and history: a warm-up step or the measured period. Both run
- * exactly this code, or the JIT would discard what it compiled in the warm-up at time zero.
+ * The arrivals of one period with their riders and history: a warm-up step or the measured period.
+ * Both run exactly this code, or the JIT would discard what it compiled in the warm-up at time
+ * zero.
  */
 final class LoadPeriod {
-  /** What all periods of one event loop share. */
+  /** What all periods of one event loop share. {@code policies} are by population. */
   record Context(
       EventLoop loop,
       List<Caller> gateways,
       RiderRoutes routes,
       Scenario scenario,
-      RiderPolicy policy,
+      List<RiderPolicy> policies,
       boolean hasKeyAffinity,
       KeyPartition partition,
       LoopShare share) {
     Context withTimeout(long timeoutNanos) {
-      RiderPolicy changed =
-          new RiderPolicy(
-              timeoutNanos,
-              policy.retries(),
-              policy.backoff(),
-              policy.cooperative(),
-              policy.failover());
+      List<RiderPolicy> changed =
+          policies.stream().map(policy -> policy.withTimeout(timeoutNanos)).toList();
       return new Context(
           loop, gateways, routes, scenario, changed, hasKeyAffinity, partition, share);
     }
   }
 
   private final long originNanos;
-  private final Function<Arrival, Message> requests;
-  private final RiderClient riders;
+  private final JourneyScript script;
+  private final List<Population> populations;
+
+  /** By population. A scenario without populations has one, and does not use the engine. */
+  private final RiderClient[] clients;
+
+  private final JourneyEngine engine;
   private final ReadBackPhase readBack;
-  private final OpenLoopSender sender;
+  private final List<OpenLoopSender> senders = new ArrayList<>();
   private final CapacityPoller poller;
-  private final boolean isChain;
   private final boolean pollsCapacity;
   private long maxOpenRequestCount = Long.MAX_VALUE;
   private long skippedCount;
 
   LoadPeriod(
       Context context,
-      ArrivalStream stream,
-      Function<Arrival, Message> requests,
+      PeriodArrivals arrivals,
+      JourneyScript script,
       RiderHistoryWriter history,
       long originNanos) {
     this.originNanos = originNanos;
-    this.requests = requests;
-    riders = new RiderClient(context, history, originNanos);
+    this.script = script;
+    populations = context.scenario().workload().populations();
+    clients =
+        context.policies().stream()
+            .map(policy -> new RiderClient(context, policy, history, originNanos))
+            .toArray(RiderClient[]::new);
+    engine =
+        new JourneyEngine(
+            context.loop(), arrivals, script, this::sendRequest, history, originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
-    sender = new OpenLoopSender(context.loop(), stream, originNanos, this::sendRequest);
+    for (ArrivalStream stream : arrivals.streams()) {
+      int population = senders.size();
+      senders.add(
+          new OpenLoopSender(
+              context.loop(), stream, originNanos, arrival -> onArrival(population, arrival)));
+    }
     poller =
         new CapacityPoller(
             context.loop(),
             context.routes().redirectClients(context.gateways()),
             history,
             originNanos);
-    isChain = context.scenario().service() == null;
+    boolean isChain = context.scenario().service() == null;
     pollsCapacity =
         isChain && context.partition().generatorIndex() == 0 && context.share().loopIndex() == 0;
   }
 
   void start(long capacityPollIntervalNanos) {
-    sender.start();
+    senders.forEach(OpenLoopSender::start);
+    engine.start();
     if (pollsCapacity) {
       poller.start(capacityPollIntervalNanos);
     }
@@ -78,13 +95,34 @@ final class LoadPeriod {
 
   /** Ends the arrivals at {@code endNanos} on the loop's clock, and then runs {@code onEnded}. */
   void stopAt(long endNanos, Runnable onEnded) {
-    riders.setPeriodEnd(endNanos);
-    sender.stopAfter(
-        endNanos - originNanos,
-        () -> {
-          poller.stop();
-          onEnded.run();
-        });
+    Arrays.stream(clients).forEach(client -> client.setPeriodEnd(endNanos));
+    engine.stopAfter(endNanos - originNanos);
+    AtomicInteger runningCount = new AtomicInteger(senders.size());
+    for (OpenLoopSender sender : senders) {
+      sender.stopAfter(
+          endNanos - originNanos,
+          () -> {
+            if (runningCount.decrementAndGet() == 0) {
+              poller.stop();
+              onEnded.run();
+            }
+          });
+    }
+  }
+
+  /** Sends no further retry or hedge. */
+  void stopRetrying() {
+    Arrays.stream(clients).forEach(RiderClient::stopRetrying);
+  }
+
+  /** Returns whether the period, whose arrivals have ended, will send and receive nothing more. */
+  boolean isIdle() {
+    return !engine.hasUnsentRequests() && Arrays.stream(clients).allMatch(RiderClient::isIdle);
+  }
+
+  /** Records the end of every unfinished journey. The period must be idle. */
+  void cutOffJourneys() {
+    engine.cutOffJourneys();
   }
 
   /** Skips each arrival that finds {@code maxCount} requests open. Only for a warm-up. */
@@ -96,22 +134,47 @@ final class LoadPeriod {
     return skippedCount;
   }
 
-  RiderClient getRiders() {
-    return riders;
+  LoadCounts getCounts() {
+    LoadCounts sum = LoadCounts.NONE;
+    for (int index = 0; index < clients.length; index++) {
+      LoadCounts counts = clients[index].getCounts();
+      boolean isUnwelcome = !populations.isEmpty() && populations.get(index).unwelcome();
+      sum = sum.add(isUnwelcome ? counts.removeOutcomes() : counts);
+    }
+    return sum;
   }
 
   ReadBackPhase getReadBack() {
     return readBack;
   }
 
-  private void sendRequest(Arrival arrival) {
-    if (riders.getOpenRequestCount() >= maxOpenRequestCount) {
+  private void onArrival(int population, Arrival arrival) {
+    if (countOpenRequests() >= maxOpenRequestCount) {
       skippedCount++;
-      return;
+    } else if (populations.isEmpty()) {
+      sendRequest(population, arrival, script.createRequest(arrival), null);
+    } else {
+      engine.startJourney(population, arrival);
     }
-    riders.sendRequest(arrival, requests.apply(arrival));
-    if (isChain) {
-      readBack.onArrival(arrival);
+  }
+
+  private void sendRequest(
+      int population, Arrival request, Message message, @Nullable RequestObserver observer) {
+    if (message instanceof ServiceRequest serviceRequest) {
+      // A step may send another kind of request, such as a login.
+      clients[population].sendRequest(
+          request.withBooking(serviceRequest.kind().critical()), message, observer);
+    } else {
+      clients[population].sendRequest(request, message, observer);
+      readBack.onArrival(request);
     }
+  }
+
+  private int countOpenRequests() {
+    int count = 0;
+    for (RiderClient client : clients) {
+      count += client.getOpenRequestCount();
+    }
+    return count;
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -9,6 +10,7 @@ final class LoadSeeds {
   private static final long WARM_UP = 2L << 32;
   private static final long PRELOAD = 3L << 32;
   private static final long JITTER = 4L << 32;
+  private static final long POPULATION = 5L << 32;
 
   private LoadSeeds() {}
 
@@ -26,6 +28,10 @@ final class LoadSeeds {
 
   static long getJitterSeed(Scenario scenario) {
     return deriveSeed(scenario.seed(), JITTER);
+  }
+
+  static long getPopulationSeed(long periodSeed, Population population) {
+    return deriveSeed(periodSeed, POPULATION + population.index());
   }
 
   /** Returns a seed that is independent of those of every other {@code streamId}. */

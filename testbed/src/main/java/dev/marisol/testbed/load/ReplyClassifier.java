@@ -5,6 +5,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.testbed.scenario.Scenario;
@@ -45,6 +46,9 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
         case UNAVAILABLE, NOT_FORWARDED -> Outcome.UNAVAILABLE;
         case OUTCOME_UNKNOWN -> Outcome.OUTCOME_UNKNOWN;
       };
+    }
+    if (reply instanceof Queued) {
+      return Outcome.SHED;
     }
     return reply instanceof ServiceReply response
         ? response.getOutcome(arrival.booking())

@@ -66,12 +66,16 @@ final class RiderClient {
   private long earlyLostCount;
 
   /** Creates a client whose recorded times count from {@code originNanos}. */
-  RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
+  RiderClient(
+      LoadPeriod.Context context,
+      RiderPolicy policy,
+      RiderHistoryWriter history,
+      long originNanos) {
     loop = context.loop();
     gateways = context.gateways().toArray(Caller[]::new);
     routes = context.routes();
     scenario = context.scenario();
-    policy = context.policy();
+    this.policy = policy;
     hasKeyAffinity = scenario.service() == null && context.hasKeyAffinity();
     this.history = history;
     recorder = new AttemptRecorder(history, scenario.service());
@@ -83,11 +87,12 @@ final class RiderClient {
     classifier = ReplyClassifier.fromScenario(scenario);
   }
 
-  void sendRequest(Arrival arrival, Message message) {
+  /** Sends a request. {@code observer} is null in a scenario without populations. */
+  void sendRequest(Arrival arrival, Message message, @Nullable RequestObserver observer) {
     requestCount++;
     openRequestCount++;
     earlyPendingCount += arrival.timeNanos() < earlyEndNanos ? 1 : 0;
-    new OpenRequest(arrival, message).sendAttempt();
+    new OpenRequest(arrival, message, observer).sendAttempt();
   }
 
   /**
@@ -120,6 +125,7 @@ final class RiderClient {
   private final class OpenRequest extends FixedDelayQueue.Task {
     private final Arrival arrival;
     private final Message message;
+    private final @Nullable RequestObserver observer;
     private int nextGateway;
     private int triedGatewayCount;
     private int attemptCount;
@@ -131,11 +137,13 @@ final class RiderClient {
 
     private boolean mayHaveReachedStore;
     private boolean answered;
+    private boolean waitlisted;
     private boolean counted;
 
-    OpenRequest(Arrival arrival, Message message) {
+    OpenRequest(Arrival arrival, Message message, @Nullable RequestObserver observer) {
       this.arrival = arrival;
       this.message = message;
+      this.observer = observer;
       nextGateway = routes.selectFirstGateway(arrival);
     }
 
@@ -209,6 +217,9 @@ final class RiderClient {
       if (attempt.outcome().isAnswer() && slackNanos >= 0) {
         counted = true;
         answeredCount++;
+      } else if (waitlisted) {
+        // The rider will return, so the request is neither answered nor lost.
+        counted = attempt.last();
       } else if (attempt.last() || slackNanos < 0) {
         counted = true;
         lostCount++;
@@ -242,7 +253,8 @@ final class RiderClient {
           advanceGateway();
         }
         RequestContext context = isMarkedRetry ? RETRY_CONTEXT : RequestContext.DEFAULT;
-        gateways[gateway].call(message, context, policy.timeoutNanos(), this);
+        Message sent = observer == null ? message : observer.prepareAttempt(message, attemptIndex);
+        gateways[gateway].call(sent, context, policy.timeoutNanos(), this);
       }
 
       @Override
@@ -280,8 +292,10 @@ final class RiderClient {
           Outcome outcome, @Nullable Message reply, @Nullable List<Integer> route, long endNanos) {
         openCount--;
         openAttemptCount--;
+        boolean wasAnswered = answered;
         answered |= outcome.isAnswer();
-        if (answered) {
+        waitlisted |= observer != null && observer.onAttemptEnded(outcome, reply);
+        if (answered || waitlisted) {
           scheduleAttempt(RiderPolicy.NEVER, endNanos);
         } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
@@ -313,12 +327,15 @@ final class RiderClient {
                 gateway,
                 outcome,
                 route);
-        recorder.recordAttempt(arrival, ended, reply);
+        recorder.recordAttempt(arrival, message, ended, reply);
         countOutcome(ended);
         if (last) {
           openRequestCount--;
         } else {
           endedAttempt = this;
+        }
+        if (observer != null && !wasAnswered && (answered || last)) {
+          observer.onRequestDecided(ended.endNanos());
         }
       }
     }

@@ -30,16 +30,20 @@ record RiderPolicy(
 
   private static final double MAX_REPLY_SHARE = 0.2;
 
-  /** Returns the policy of a run with {@code controls}. */
-  static RiderPolicy fromScenario(Scenario scenario, ControlSet controls) {
-    Scenario.Calls calls = scenario.rider().calls();
-    boolean cooperative = scenario.rider().cooperative() && controls.hasCooperativeRiders();
+  /** Returns the policy of {@code rider} in a run with {@code controls}. */
+  static RiderPolicy fromRider(Scenario.Rider rider, ControlSet controls) {
+    Scenario.Calls calls = rider.calls();
+    boolean cooperative = rider.cooperative() && controls.hasCooperativeRiders();
     return new RiderPolicy(
         calls.timeout().toNanos(),
         calls.retries(),
         calls.backoff(),
         cooperative,
         cooperative && controls.hasRiderFailover());
+  }
+
+  RiderPolicy withTimeout(long newTimeoutNanos) {
+    return new RiderPolicy(newTimeoutNanos, retries, backoff, cooperative, failover);
   }
 
   /** Returns whether the result of {@link #drawRetryDelayNanos} can depend on its random draws. */

@@ -1,11 +1,15 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.runtime.Message;
+import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Turns arrivals into requests to a user's service. An arrival that is a booking is critical. */
-final class ServiceRequestFactory {
+final class ServiceRequestFactory implements JourneyScript, JourneyScript.Session {
   private final ServiceSpec service;
   private final List<RequestTemplate> templates;
   private final int generatorCount;
@@ -21,9 +25,42 @@ final class ServiceRequestFactory {
             + partition.generatorIndex();
   }
 
-  ServiceRequest createRequest(Arrival arrival) {
+  @Override
+  public ServiceRequest createRequest(Arrival arrival) {
+    return createRequest(null, arrival);
+  }
+
+  @Override
+  public ServiceRequest createRequest(Journey.@Nullable Step step, Arrival request) {
     lastId += generatorCount;
-    return templates.get(selectKind(service, arrival)).createRequest(arrival.key(), lastId);
+    int kind =
+        step == null
+            ? selectKind(service, request)
+            : service.requests().stream()
+                .map(ServiceSpec.RequestSpec::name)
+                .toList()
+                .indexOf(step.request());
+    return templates.get(kind).createRequest(request.key(), lastId);
+  }
+
+  @Override
+  public Session openSession(Population population, long clientId) {
+    return this;
+  }
+
+  @Override
+  public Message addIdentity(Message request, long clientId, @Nullable String ticket) {
+    return request;
+  }
+
+  @Override
+  public Continuation onAnswer(Message reply) {
+    return Continuation.ADVANCE;
+  }
+
+  @Override
+  public boolean canSkipSteps() {
+    return false;
   }
 
   /** Returns the index in {@code service.requests()} of the kind of {@code arrival}. */

@@ -9,6 +9,8 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.scenario.Expectation;
+import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
@@ -73,7 +75,22 @@ public final class RunDescriptions {
             : List.of(),
         isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of(),
         describeKinds(scenario.service()),
-        List.of());
+        scenario.workload().populations().stream()
+            .map(RunDescriptions::describePopulation)
+            .toList());
+  }
+
+  private static RunDescription.Population describePopulation(Population population) {
+    Journey journey = population.journey();
+    return new RunDescription.Population(
+        population.name(),
+        population.unwelcome(),
+        population.rider().calls().timeout().toNanos(),
+        journey == null
+            ? List.of()
+            : journey.steps().stream()
+                .map(step -> new RunDescription.Step(step.request(), step.repeat()))
+                .toList());
   }
 
   /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */

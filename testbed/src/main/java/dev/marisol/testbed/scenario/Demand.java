@@ -12,14 +12,19 @@ import java.util.List;
 public record Demand(double share, KeyDistribution keys, double bookingShare) {
   /** Returns the components of the load while {@code mix} is active. Their shares add up to 1. */
   public static List<Demand> listDemands(Scenario scenario, KeyTables tables, OfferedLoad.Mix mix) {
-    double bookingShare = scenario.workload().bookingShare();
+    Population population = mix.population();
+    double bookingShare =
+        population == null ? scenario.workload().bookingShare() : population.bookingShare();
     KeyDistribution workloadKeys = tables.getWorkloadKeys(mix.excludedDays());
     List<Demand> demands = new ArrayList<>();
     for (Fault.LoadChange change : mix.activeChanges()) {
       if (change instanceof Fault.Release release) {
         double share = Math.min(release.share(), getRemainingShare(demands));
         demands.add(
-            new Demand(share, workloadKeys.withFixedDay(release.day()), release.bookingShare()));
+            new Demand(
+                share,
+                workloadKeys.withFixedDay(release.day()),
+                release.getBookingShare(bookingShare)));
       } else if (change instanceof Fault.Surge surge
           && surge.hotTrain() != null
           && !mix.excludedDays().contains(0)) {

@@ -71,7 +71,12 @@ public sealed interface Fault {
   }
 
   /** A fault that the load generators apply. It multiplies the arrival rate by its factor. */
-  sealed interface LoadChange extends Fault {}
+  sealed interface LoadChange extends Fault {
+    /** Returns the only population whose rate changes, or null if that of all riders does. */
+    default @Nullable Population population() {
+      return null;
+    }
+  }
 
   /** State of a store replica's data directory when it restarts. */
   enum Disk {
@@ -190,11 +195,21 @@ public sealed interface Fault {
    * Puts {@code day} on sale. It has no requests before, {@code share} of all requests for {@code
    * duration}, and its usual share afterwards.
    *
-   * @param bookingShare the share of that day's requests that are bookings, for {@code duration}
+   * @param bookingShare the share of that day's requests that are bookings, for {@code duration};
+   *     null for the usual share
    */
   record Release(
-      Duration at, Duration duration, int day, double factor, double share, double bookingShare)
+      Duration at,
+      Duration duration,
+      int day,
+      double factor,
+      double share,
+      @Nullable Double bookingShare)
       implements LoadChange {
+    public double getBookingShare(double usualShare) {
+      return bookingShare == null ? usualShare : bookingShare;
+    }
+
     @Override
     public FaultType type() {
       return FaultType.RELEASE;

@@ -212,7 +212,7 @@ final class FaultReader {
         entry.get("day").readInt(0, chain.inventory().days() - 1),
         readOptionalFactor(entry),
         readShare(entry),
-        bookingShare.isAbsent() ? chain.workload().bookingShare() : bookingShare.readDouble(0, 1));
+        bookingShare.isAbsent() ? null : bookingShare.readDouble(0, 1));
   }
 
   private List<Target> readFrom(Field entry) {

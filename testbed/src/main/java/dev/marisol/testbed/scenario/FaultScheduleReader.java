@@ -46,12 +46,17 @@ final class FaultScheduleReader {
     return faults.stream().sorted(Comparator.comparing(Fault::at)).toList();
   }
 
-  /** Returns the product of the factors of the load changes that are active at {@code time}. */
+  /**
+   * Returns the factor by which the load changes that are active at {@code time} raise the rate.
+   */
   static double getSurgeFactor(List<Fault> faults, Duration time) {
-    return faults.stream()
-        .filter(fault -> fault.at().compareTo(time) <= 0 && time.compareTo(fault.getEnd()) < 0)
-        .mapToDouble(fault -> fault instanceof Fault.LoadChange ? fault.factor() : 1)
-        .reduce(1, (product, factor) -> product * factor);
+    return OfferedLoad.applyChanges(
+        1,
+        faults.stream()
+            .filter(fault -> fault.at().compareTo(time) <= 0 && time.compareTo(fault.getEnd()) < 0)
+            .filter(Fault.LoadChange.class::isInstance)
+            .map(Fault.LoadChange.class::cast)
+            .toList());
   }
 
   private static void rejectInvalidDay(

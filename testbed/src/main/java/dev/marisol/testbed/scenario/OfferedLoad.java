@@ -2,11 +2,20 @@ package dev.marisol.testbed.scenario;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The arrival rate over time: a rate profile and the faults that multiply it. */
-public record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
+/**
+ * The arrival rate over time: a rate profile and the faults that multiply it.
+ *
+ * @param population null for the requests of all riders in a healthy run; otherwise the rate is
+ *     that of the starts of this population
+ */
+public record OfferedLoad(
+    RateProfile profile, List<Fault.LoadChange> changes, @Nullable Population population) {
   /** The load at one time. {@code rate} is in requests/s. */
   public record Level(double rate, Mix mix) {}
 
@@ -15,8 +24,12 @@ public record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
    *
    * @param excludedDays the days whose release has not ended, which get no requests but those of
    *     the release
+   * @param population null for all riders
    */
-  public record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
+  public record Mix(
+      List<Fault.LoadChange> activeChanges,
+      Set<Integer> excludedDays,
+      @Nullable Population population) {}
 
   public static OfferedLoad fromScenario(Scenario scenario) {
     return new OfferedLoad(
@@ -24,11 +37,41 @@ public record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
         scenario.faults().stream()
             .filter(Fault.LoadChange.class::isInstance)
             .map(Fault.LoadChange.class::cast)
-            .toList());
+            .toList(),
+        null);
   }
 
   public static OfferedLoad fromConstantRate(double rate) {
-    return new OfferedLoad(RateProfile.constant(rate), List.of());
+    return new OfferedLoad(RateProfile.constant(rate), List.of(), null);
+  }
+
+  /** Returns the starts of the journeys, or the single requests, of {@code selected}. */
+  public OfferedLoad selectStarts(Population selected) {
+    return new OfferedLoad(
+        profile,
+        changes.stream()
+            .filter(change -> change.population() == null || selected.equals(change.population()))
+            .toList(),
+        selected);
+  }
+
+  /** Returns the rate of all riders that {@code activeChanges} make of {@code rate}. */
+  static double applyChanges(double rate, List<Fault.LoadChange> activeChanges) {
+    double commonRate = rate;
+    Map<Population, Double> factors = new LinkedHashMap<>();
+    for (Fault.LoadChange change : activeChanges) {
+      Population surging = change.population();
+      if (surging == null) {
+        commonRate *= change.factor();
+      } else {
+        factors.merge(surging, change.factor(), (first, second) -> first * second);
+      }
+    }
+    double addedShare = 0;
+    for (Map.Entry<Population, Double> entry : factors.entrySet()) {
+      addedShare += entry.getKey().share() * (entry.getValue() - 1);
+    }
+    return commonRate * Math.max(0, 1 + addedShare);
   }
 
   public Level getLevel(long timeNanos) {
@@ -41,11 +84,18 @@ public record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
         excludedDays.add(release.day());
       }
       if (activeNanos >= 0 && activeNanos < change.duration().toNanos()) {
-        rate *= change.factor();
         activeChanges.add(change);
       }
     }
-    return new Level(rate, new Mix(activeChanges, excludedDays));
+    if (population == null) {
+      rate = applyChanges(rate, activeChanges);
+    } else {
+      rate *= population.share() / population.countRequestsPerStart();
+      for (Fault.LoadChange change : activeChanges) {
+        rate *= change.factor();
+      }
+    }
+    return new Level(rate, new Mix(activeChanges, excludedDays, population));
   }
 
   /** Returns the highest rate at any time, in requests/s. */

@@ -92,7 +92,9 @@ final class RelapseDelay {
             .map(train -> scenario.inventory().getKey(train, release.day()))
             .mapToDouble(keys::getProbability)
             .sum();
-    return release.factor() * release.share() * (1 - release.bookingShare())
+    return release.factor()
+            * release.share()
+            * (1 - release.getBookingShare(scenario.workload().bookingShare()))
         < FINAL_RATE_SHARE * finalShare * (1 - scenario.workload().bookingShare());
   }
 

@@ -64,11 +64,11 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   static ResourceEstimate ofPeak(Scenario scenario) {
     return estimateResources(
         scenario,
-        scenario.faults().stream()
-            .filter(Fault.LoadChange.class::isInstance)
-            .mapToDouble(change -> Math.max(1, change.factor()))
-            .reduce(
-                scenario.workload().rateProfile().getMaxRate(), (rate, factor) -> rate * factor));
+        OfferedLoad.applyChanges(
+            scenario.workload().rateProfile().getMaxRate(),
+            OfferedLoad.fromScenario(scenario).changes().stream()
+                .filter(change -> change.factor() > 1)
+                .toList()));
   }
 
   private static ResourceEstimate estimateResources(Scenario scenario, double rate) {

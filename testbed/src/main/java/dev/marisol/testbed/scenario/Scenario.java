@@ -164,6 +164,13 @@ public record Scenario(
         text);
   }
 
+  /** Returns the rider of each population, or the only one of a scenario without populations. */
+  public List<Rider> listRiders() {
+    return workload.populations().isEmpty()
+        ? List.of(rider)
+        : workload.populations().stream().map(Population::rider).toList();
+  }
+
   /** Returns the popularity of the keys before any day is released. */
   public KeyDistribution createKeyDistribution() {
     Set<Integer> unreleasedDays = Fault.Release.collectDays(faults.stream());
