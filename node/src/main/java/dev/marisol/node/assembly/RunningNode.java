@@ -219,6 +219,12 @@ public final class RunningNode implements RiderHandler {
     }
   }
 
+  /** Forgets the share of a CPU that the loop has learned from its stalls. */
+  public void restartPacing() {
+    environment.loop().setPacing(false, 0);
+    applyPacing();
+  }
+
   /** Returns the service of a store replica. */
   public Optional<StoreService> findStore() {
     return service instanceof StoreService store ? Optional.of(store) : Optional.empty();
@@ -239,6 +245,10 @@ public final class RunningNode implements RiderHandler {
   private void applyControls(NodeAssembly assembly) {
     assembly.applyControls(stage);
     admission = assembly.createLoopAdmission(environment.loop(), this::handleWithoutQueue);
+    applyPacing();
+  }
+
+  private void applyPacing() {
     double cpuQuota = settings.getStage(tier).getLoopShare().cpuQuota();
     environment
         .loop()

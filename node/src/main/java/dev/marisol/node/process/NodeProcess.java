@@ -152,6 +152,8 @@ final class NodeProcess implements NodeCommand.Handler {
         >= MIN_COLLECTED_PRELOAD_SIZE) {
       System.gc();
     }
+    // A share that was learned while the warm-up filled the host would last into the measurement.
+    runOnEachLoop(RunningNode::restartPacing);
   }
 
   /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */

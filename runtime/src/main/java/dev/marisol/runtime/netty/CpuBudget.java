@@ -3,8 +3,6 @@ package dev.marisol.runtime.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.LongSupplier;
-
 /**
  * Keeps an event loop within its share of a CPU, so that the kernel need not stop it.
  *
@@ -39,7 +37,7 @@ final class CpuBudget {
 
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(15);
 
-  /** A pause or a collection is a single stall, and says nothing about the next second. */
+  /** A pause of the process is a single stall, and says nothing about the next second. */
   private static final int MIN_STALL_COUNT = 3;
 
   private static final long MEMORY_NANOS = SECONDS.toNanos(1);
@@ -48,7 +46,7 @@ final class CpuBudget {
   /** Shorter sleeps are like those of any loop that polls in batches. */
   private static final long MIN_THROTTLED_SLEEP_NANOS = MILLISECONDS.toNanos(5);
 
-  private final LongSupplier cpuClock;
+  private final CpuClock cpuClock;
 
   /** The shares, in cores. 1 stands for no limit, since a loop is one thread. */
   private final double quotaCores;
@@ -65,6 +63,7 @@ final class CpuBudget {
   private long updatedNanos;
   private long updatedCpuNanos;
   private long iterationCpuNanos;
+  private long collectionNanos;
   private int stallCount;
   private long stallEndNanos;
   private long stallCpuNanos;
@@ -73,15 +72,15 @@ final class CpuBudget {
   /**
    * Creates an empty bucket.
    *
-   * @param cpuClock returns the CPU time that the loop's thread has used
    * @param cpuQuota the cores that the loop may use, or 0 if none are declared
    */
-  CpuBudget(LongSupplier cpuClock, double cpuQuota, long nowNanos) {
+  CpuBudget(CpuClock cpuClock, double cpuQuota, long nowNanos) {
     this.cpuClock = cpuClock;
     quotaCores = cpuQuota > 0 && cpuQuota < 1 ? QUOTA_SHARE * cpuQuota : 1;
     cores = quotaCores;
     updatedNanos = nowNanos;
-    updatedCpuNanos = cpuClock.getAsLong();
+    updatedCpuNanos = cpuClock.getCpuNanos();
+    collectionNanos = cpuClock.getCollectionNanos();
     stallEndNanos = nowNanos - MEMORY_NANOS;
     throttledNanos = nowNanos - MEMORY_NANOS;
   }
@@ -99,7 +98,7 @@ final class CpuBudget {
       learnedCores = grownCores < 1 ? learnedCores : 1;
       cores = Math.min(quotaCores, grownCores);
     }
-    long cpuNanos = cpuClock.getAsLong();
+    long cpuNanos = cpuClock.getCpuNanos();
     iterationCpuNanos = cpuNanos - updatedCpuNanos;
     fillCores = hasWork && quotaCores < 1 ? quotaCores : cores;
     isExempt = hasWork ? quotaCores == 1 : cores == 1;
@@ -133,7 +132,10 @@ final class CpuBudget {
    * @param delayNanos the duration of the last iteration, plus the time that the loop overslept
    */
   void recordPoll(long nowNanos, long delayNanos) {
-    if (delayNanos - iterationCpuNanos < MIN_STALL_NANOS) {
+    // The process runs during its own collections, and a lower share would not prevent them.
+    long pausedNanos = cpuClock.getCollectionNanos() - collectionNanos;
+    collectionNanos += pausedNanos;
+    if (delayNanos - iterationCpuNanos - pausedNanos < MIN_STALL_NANOS) {
       return;
     }
     long startNanos = nowNanos - delayNanos;

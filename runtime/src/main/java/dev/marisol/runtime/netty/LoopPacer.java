@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ public final class LoopPacer {
   private final PollSchedule schedule;
   private final long wallClockOffsetNanos;
   private final TrafficMeter traffic;
-  private final LongSupplier cpuClock;
+  private final CpuClock cpuClock;
 
   /** Null while the loop is not paced. */
   private @Nullable CpuBudget budget;
@@ -63,10 +62,9 @@ public final class LoopPacer {
    * Creates the pacer of a loop that starts at {@code nowNanos}.
    *
    * @param wallClockOffsetNanos converts the loop's time to that of {@code schedule}
-   * @param cpuClock returns the CPU time that the loop has used. It is called only on the loop
    */
   public LoopPacer(
-      PollSchedule schedule, long wallClockOffsetNanos, LongSupplier cpuClock, long nowNanos) {
+      PollSchedule schedule, long wallClockOffsetNanos, CpuClock cpuClock, long nowNanos) {
     this.schedule = schedule;
     this.wallClockOffsetNanos = wallClockOffsetNanos;
     traffic = new TrafficMeter(schedule);

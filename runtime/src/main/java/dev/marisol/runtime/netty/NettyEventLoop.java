@@ -9,8 +9,6 @@ import dev.marisol.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -65,25 +63,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private long cachedNanos;
 
-  /** A class of its own, so that only a process with a paced loop loads the management classes. */
-  private static final class ThreadCpuClock {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
-    static long getCpuNanos() {
-      return THREADS.getCurrentThreadCpuTime();
-    }
-  }
-
   private NettyEventLoop(String threadName, PollSchedule schedule, NanoClock clock) {
     this.clock = clock;
     thread = new FastThreadLocalThread(this::runIterations, threadName);
     ioLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
     pacer =
         new LoopPacer(
-            schedule,
-            PollSchedule.WALL_CLOCK_OFFSET_NANOS,
-            ThreadCpuClock::getCpuNanos,
-            clock.nanoTime());
+            schedule, PollSchedule.WALL_CLOCK_OFFSET_NANOS, new JvmCpuClock(), clock.nanoTime());
   }
 
   /** Starts a loop that follows {@code schedule} under steady traffic. */

@@ -20,8 +20,21 @@ class CpuBudgetTest {
   private final CpuQuota kernel = new CpuQuota(0);
   private long nowNanos;
   private long cpuNanos;
+  private long collectionNanos;
+  private final CpuClock cpuClock =
+      new CpuClock() {
+        @Override
+        public long getCpuNanos() {
+          return cpuNanos;
+        }
+
+        @Override
+        public long getCollectionNanos() {
+          return collectionNanos;
+        }
+      };
   private final LoopPacer pacer =
-      new LoopPacer(new PollSchedule(PERIOD_NANOS, List.of(0L)), 0, () -> cpuNanos, 0);
+      new LoopPacer(new PollSchedule(PERIOD_NANOS, List.of(0L)), 0, cpuClock, 0);
   private double requestCores = 0.01;
   private int stallCount;
   private long maxCycleNanos;
@@ -74,6 +87,19 @@ class CpuBudgetTest {
     runIterations(MILLISECONDS.toNanos(10));
 
     assertThat(pacer.isThrottled()).isEqualTo(expected);
+  }
+
+  @Test
+  void garbageCollectionsAreNoStalls() {
+    pacer.setPacing(true, 0);
+    for (int index = 0; index < 10; index++) {
+      runIterations(MILLISECONDS.toNanos(200));
+      nowNanos += MILLISECONDS.toNanos(50);
+      collectionNanos += MILLISECONDS.toNanos(50);
+    }
+    runIterations(MILLISECONDS.toNanos(10));
+
+    assertThat(pacer.getCpuShare()).isOne();
   }
 
   @Test
