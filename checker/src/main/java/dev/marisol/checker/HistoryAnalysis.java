@@ -39,7 +39,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   final LossCounts loss = new LossCounts();
   final KeyCounts keys = new KeyCounts();
   final BookingGaps bookingGaps;
-  final GeneratorHealth generators = new GeneratorHealth();
+  final GeneratorHealth generators;
   final ShardTraffic shards;
   final LossTimeline lossTimeline = new LossTimeline();
   final FaultCoverage faultCoverage;
@@ -66,6 +66,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       @Nullable Arrivals arrivals,
       long maxBookingCount) {
     this.arrivals = arrivals;
+    generators = new GeneratorHealth(events.getUntriggeredPeriod());
     riderTimeoutNanos = events.run().riderTimeoutNanos();
     shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
     cacheCount = events.run().findNodes(Tier.CACHE).size();

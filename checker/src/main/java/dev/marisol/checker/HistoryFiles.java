@@ -88,6 +88,7 @@ record HistoryFiles(
 
   private HistoryAnalysis analyzeHistory(int generator, Path file, long shedLatencyFromNanos) {
     HistoryAnalysis analysis = createAnalysis(shedLatencyFromNanos);
+    analysis.generators.setGenerator(generator);
     try {
       analysis.readHistory(file);
       checkIdentity(file, generator);

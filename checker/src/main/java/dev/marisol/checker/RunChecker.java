@@ -5,6 +5,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.explanation.Explainer;
+import dev.marisol.checker.explanation.ScarceResources;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Explanation;
@@ -25,6 +26,8 @@ import dev.marisol.checker.verdict.ValidityCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -113,9 +116,15 @@ public final class RunChecker {
     }
     List<Event.RunFailed> failures = events.findEvents(Event.RunFailed.class);
     if (!failures.isEmpty()) {
-      // Everything else that the record lacks follows from this.
-      invalidReasons = failures.stream().map(Event.RunFailed::reason).toList();
+      // Everything else that the record lacks follows from this, and so do the failures of other
+      // hosts.
+      invalidReasons =
+          List.of(Collections.min(failures, Comparator.comparingLong(Event::timeNanos)).reason());
     }
+    invalidReasons =
+        invalidReasons.stream()
+            .map(reason -> ScarceResources.explainReason(reason, events, history.generators))
+            .toList();
     boolean valid = invalidReasons.isEmpty();
 
     RunResult.Loss loss =

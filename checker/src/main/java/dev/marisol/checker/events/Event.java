@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.marisol.checker.result.Verdict;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.SampleCopied.class, name = "sample_copied"),
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
+  @JsonSubTypes.Type(value = Event.NetworkSample.class, name = "network_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
   @JsonSubTypes.Type(value = Event.HostLost.class, name = "host_lost"),
   @JsonSubTypes.Type(value = Event.HostReturned.class, name = "host_returned"),
@@ -123,7 +125,10 @@ public sealed interface Event {
     }
   }
 
-  /** Host 0's copy of a replica's sample on {@code host}, in case that host's log is lost. */
+  /**
+   * The first generator host's copy of a replica's sample on {@code host}, in case that host's log
+   * is lost.
+   */
   record SampleCopied(long timeNanos, int host, NodeSample sample) implements Event {
     public SampleCopied {
       requireNonNull(sample, "sample");
@@ -147,6 +152,24 @@ public sealed interface Event {
    */
   record HostSample(long timeNanos, double cpuUtilization, long availableMemoryBytes)
       implements Event {}
+
+  /**
+   * The traffic of this host since the previous sample, about once a second. Absent in a
+   * simulation, and before version 5 of the format.
+   *
+   * @param packetsByInterface sent and received together, for each interface that had any
+   * @param sentSegments the TCP segments of all interfaces, without the retransmitted ones
+   */
+  record NetworkSample(
+      long timeNanos,
+      Map<String, Long> packetsByInterface,
+      long sentSegments,
+      long retransmittedSegments)
+      implements Event {
+    public NetworkSample {
+      packetsByInterface = Map.copyOf(packetsByInterface);
+    }
+  }
 
   /** The idle process of this host should have woken at {@code timeNanos}, and woke later. */
   record HostStall(long timeNanos, long durationNanos) implements Event {}
@@ -172,7 +195,10 @@ public sealed interface Event {
   record HostReturned(long timeNanos, int host, boolean restarted, boolean emptyDisks)
       implements Event {}
 
-  /** Recorded once by each host of a chain. Absent before version 3 of the format. */
+  /**
+   * Recorded once in a run of the chain, or before version 5 of the format by each host. Absent
+   * before version 3.
+   */
   record ChainDescribed(long timeNanos, ChainModel model) implements Event {
     public ChainDescribed {
       requireNonNull(model, "model");
@@ -213,7 +239,7 @@ public sealed interface Event {
   /** The {@code verify} command of a user's service has exited. */
   record Verified(long timeNanos, int exitStatus) implements Event {}
 
-  /** The run could not be completed. Its time is not recorded, and is 0. */
+  /** The run could not be completed. For a user's service, its time is not recorded, and is 0. */
   record RunFailed(long timeNanos, String reason) implements Event {
     public RunFailed {
       requireNonNull(reason, "reason");

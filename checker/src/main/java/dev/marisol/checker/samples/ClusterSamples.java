@@ -125,10 +125,14 @@ public final class ClusterSamples {
 
   /** Returns the share of reads that were answered from a cache. */
   public double getHitRatio(Interval interval) {
-    double hits =
-        getRate(Tier.GATEWAY, SampledMetric.READ_HITS, interval)
-            + getRate(Tier.BOOKING, SampledMetric.READ_HITS, interval);
+    double hits = getReadHitRate(interval);
     return hits / (hits + getRate(Tier.BOOKING, SampledMetric.READ_MISSES, interval));
+  }
+
+  /** Returns the reads per second that were answered from a cache. */
+  public double getReadHitRate(Interval interval) {
+    return getRate(Tier.GATEWAY, SampledMetric.READ_HITS, interval)
+        + getRate(Tier.BOOKING, SampledMetric.READ_HITS, interval);
   }
 
   /** Returns the share of lookups that the given cache nodes could not answer. */

@@ -1,5 +1,8 @@
 package dev.marisol.checker.verdict;
 
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
@@ -8,6 +11,7 @@ import dev.marisol.checker.summary.SummaryMerger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Detects generators that fell behind their schedule or ran out of sockets. */
 public final class GeneratorHealth {
@@ -20,6 +24,20 @@ public final class GeneratorHealth {
   private long maxLagNanos;
   private long maxLagTimeNanos;
   private long socketErrorCount;
+  private final Interval preTrigger;
+  private int generator;
+
+  /** The longest lag in {@link #preTrigger}, which is that of {@link #generator}. */
+  private long preTriggerLagNanos;
+
+  public GeneratorHealth(Interval preTrigger) {
+    this.preTrigger = preTrigger;
+  }
+
+  /** Names the generator whose attempts are added. */
+  public void setGenerator(int index) {
+    generator = index;
+  }
 
   public void addAttempt(Attempt attempt) {
     socketErrorCount += attempt.outcome() == Outcome.LOCAL_SOCKET_ERROR ? 1 : 0;
@@ -28,6 +46,11 @@ public final class GeneratorHealth {
       firstAttemptCount++;
       laggingCount += lagNanos > COMMON_LAG_NANOS ? 1 : 0;
       updateMaxLag(lagNanos, attempt.arrivalNanos());
+      if (lagNanos > preTriggerLagNanos
+          && attempt.arrivalNanos() < preTrigger.endNanos()
+          && attempt.sendNanos() >= preTrigger.startNanos()) {
+        preTriggerLagNanos = lagNanos;
+      }
     }
   }
 
@@ -43,6 +66,34 @@ public final class GeneratorHealth {
     if (lags.length > 0) {
       updateMaxLag(lags[0], lags[1]);
     }
+    long[] worst =
+        merger.exchangeRows(
+            new long[] {preTriggerLagNanos, generator},
+            RiderHistoryFormat.MAX_TIME_NANOS,
+            RunDescription.MAX_PROCESS_COUNT);
+    if (worst.length > 0 && worst[0] > preTriggerLagNanos) {
+      preTriggerLagNanos = worst[0];
+      generator = (int) worst[1];
+    }
+  }
+
+  /** Names the generator that fell furthest behind before the trigger, if any did. */
+  public Optional<String> describeLagBeforeTrigger(RunEvents events) {
+    if (preTriggerLagNanos <= MAX_LAG_NANOS) {
+      return Optional.empty();
+    }
+    String hostName =
+        events.hosts().stream()
+            .filter(
+                host ->
+                    host.findEvents(Event.HistoryClosed.class).stream()
+                        .anyMatch(closed -> closed.generator() == generator))
+            .findFirst()
+            .map(host -> " on host " + host.index())
+            .orElse("");
+    return Optional.of(
+        "the speed of generator-%d%s (%s behind)"
+            .formatted(generator, hostName, Nanos.formatDuration(preTriggerLagNanos)));
   }
 
   private void updateMaxLag(long lagNanos, long timeNanos) {

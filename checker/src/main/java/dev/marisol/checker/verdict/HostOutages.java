@@ -7,14 +7,16 @@ import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.verdict.RunEvents.Host;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hosts that a run lost, as the first host with a complete log saw them. Both sides of a
- * partition lose each other, and host 0 is on the side of a generator.
+ * The hosts that a run lost, as the first generator host with a complete log saw them, or else the
+ * first other one. Both sides of a partition lose each other, and riders are on the side of the
+ * generators.
  */
 final class HostOutages {
   /** The nodes of a host can end this long before its runner's last message. */
@@ -29,7 +31,10 @@ final class HostOutages {
     this.hosts = hosts;
     hosts.stream()
         .filter(host -> host.logProblem() == null && host.startNanos() == 0)
-        .findFirst()
+        .min(
+            Comparator.comparing(
+                    (Host host) -> host.findEvents(Event.HistoryClosed.class).isEmpty())
+                .thenComparingInt(Host::index))
         .ifPresent(observer -> observer.events().forEach(this::addEvent));
   }
 

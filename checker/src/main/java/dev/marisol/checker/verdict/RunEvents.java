@@ -61,7 +61,7 @@ public record RunEvents(
     for (EventLog log : logs) {
       if (log.startNanos() > 0) {
         addCopies(
-            logs.get(0),
+            logs,
             samples,
             copy -> copy.host() == log.hostIndex() && copy.sample().timeNanos() < log.startNanos());
       }
@@ -75,7 +75,7 @@ public record RunEvents(
     }
     HostOutages outages = new HostOutages(recordedHosts);
     if (!findEvents(recordedHosts, Event.HostLost.class).isEmpty()) {
-      addCopies(logs.get(0), samples, copy -> true);
+      addCopies(logs, samples, copy -> true);
     }
     List<Host> hosts = recordedHosts.stream().map(outages::filterEvents).toList();
     long endNanos =
@@ -105,15 +105,17 @@ public record RunEvents(
 
   /** A series takes only those of the {@code selected} copies that follow its last sample. */
   private static void addCopies(
-      EventLog log, ClusterSamples samples, Predicate<Event.SampleCopied> selected)
+      List<EventLog> logs, ClusterSamples samples, Predicate<Event.SampleCopied> selected)
       throws IOException {
-    readHost(
-        log,
-        event -> {
-          if (event instanceof Event.SampleCopied copy && selected.test(copy)) {
-            samples.addEvent(copy.sample());
-          }
-        });
+    for (EventLog log : logs) {
+      readHost(
+          log,
+          event -> {
+            if (event instanceof Event.SampleCopied copy && selected.test(copy)) {
+              samples.addEvent(copy.sample());
+            }
+          });
+    }
   }
 
   private static Host readHost(EventLog log, Consumer<Event> listener) throws IOException {
@@ -191,6 +193,14 @@ public record RunEvents(
 
   public Interval getPreTriggerPeriod() {
     return Interval.createEndingAt(getTrigger().startNanos(), PERIOD_NANOS);
+  }
+
+  /** Returns the pre-trigger period, or the end of a run that stopped before its trigger. */
+  public Interval getUntriggeredPeriod() {
+    boolean isTriggerKnown =
+        !faults.isEmpty() || run.scheduledTrigger() != null || run.faultCount() == 0;
+    return Interval.createEndingAt(
+        isTriggerKnown ? Math.min(endNanos, getTrigger().startNanos()) : endNanos, PERIOD_NANOS);
   }
 
   /** Returns the time from the end of the recovery window to the end of the run. */

@@ -30,11 +30,20 @@ final class HostOptions {
   private List<String> names = List.of();
 
   @Option(
+      names = "--load-hosts",
+      paramLabel = "LIST",
+      split = ",",
+      hideParamSyntax = true,
+      description =
+          "run: further hosts that run all load generators and no node. Their indexes follow those of --hosts.")
+  private List<String> loadNames = List.of();
+
+  @Option(
       names = "--host-index",
-      required = true,
       paramLabel = "N",
-      description = "This host's index in the list, from 0.")
-  private int localIndex;
+      description =
+          "This host's index, from 0. Default: that of the one entry with an address of this machine.")
+  private @Nullable Integer localIndex;
 
   @Option(
       names = "--base-port",
@@ -65,11 +74,21 @@ final class HostOptions {
 
   /** Returns the hosts of a run, or throws a usage error if they cannot run {@code topology}. */
   HostList createHostList(CommandLine command, Topology topology) {
-    return createHostList(command, topology, () -> parseEntries(names));
+    if (loadNames.isEmpty()) {
+      return createHostList(command, topology, () -> parseEntries(names));
+    }
+    if (generatorHostCount != null) {
+      throw new ParameterException(command, "--generator-hosts cannot be used with --load-hosts");
+    }
+    return createHostList(command, topology, () -> parseEntries(names).withLoadHosts(loadNames));
   }
 
   /** The same for a chain that accepts hosts, and that {@code addedEntries} have joined. */
   HostList createHostList(CommandLine command, Topology topology, List<String> addedEntries) {
+    if (!loadNames.isEmpty()) {
+      throw new ParameterException(
+          command, "--load-hosts needs marisol run, since up sends no load");
+    }
     return createHostList(
         command,
         topology,
@@ -81,18 +100,21 @@ final class HostOptions {
   private HostList parseEntries(List<String> entries) {
     return HostList.parseEntries(
         entries,
-        localIndex,
+        /* localIndex= */ 0,
         Objects.requireNonNullElse(generatorHostCount, names.size()),
         basePort,
         bindHost,
         Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""));
   }
 
-  private static HostList createHostList(
+  private HostList createHostList(
       CommandLine command, Topology topology, Supplier<HostList> parser) {
     try {
-      HostList hosts = parser.get();
-      hosts.checkTopology(topology);
+      HostList parsed = parser.get();
+      parsed.checkTopology(topology);
+      HostList hosts =
+          parsed.withLocalIndex(
+              localIndex == null ? HostAddressCheck.findLocalIndex(parsed) : localIndex);
       HostAddressCheck.verifyAddress(hosts);
       return hosts;
     } catch (IllegalArgumentException exception) {

@@ -5,7 +5,6 @@ import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
-import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
@@ -93,10 +92,12 @@ final class RunCommand implements Callable<Integer> {
       Path path = directory.getPath();
       if (hostOptions != null) {
         printSetup(scenario, path, out);
-        new SharedRuns(
-                hostOptions.createHostList(spec.commandLine(), scenario.topology()), runs, out)
-            .executeRuns(directory, scenario, scenarioOptions.listInputFiles());
-        return ExitStatus.EXPECTED;
+        HostList hosts = hostOptions.createHostList(spec.commandLine(), scenario.topology());
+        int status =
+            new SharedRuns(hosts, runs, directory, out, spec.commandLine().getErr())
+                .executeRuns(scenario, scenarioOptions.listInputFiles());
+        printUnusedExpectations(runs, out);
+        return status;
       }
       directory.archiveRuns(
           runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());

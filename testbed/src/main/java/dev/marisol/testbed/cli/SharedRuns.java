@@ -1,38 +1,148 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.HostSession;
+import dev.marisol.testbed.hosts.SharedCheck;
+import dev.marisol.testbed.report.ResultCommands;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 
-/** Makes this host's share of a command's runs, from the one that the other hosts are in. */
-record SharedRuns(HostList hosts, List<PlannedRun> runs, PrintWriter out) {
-  /** Keeps the files of {@code directory} in place if this host returns to runs that have begun. */
-  void executeRuns(LockedDirectory directory, Scenario scenario, List<Path> inputFiles)
+/**
+ * Makes this host's share of a command's runs, from the one that the other hosts are in. After each
+ * run, one host checks it and writes the report, and all learn its exit status.
+ */
+final class SharedRuns {
+  private final HostList hosts;
+  private final List<PlannedRun> runs;
+  private final LockedDirectory directory;
+  private final PrintWriter out;
+  private final PrintWriter err;
+
+  /** The runs that this host has checked. */
+  private final Map<PlannedRun, RunResult> resultsByRun = new LinkedHashMap<>();
+
+  private int exitStatus = ExitStatus.EXPECTED;
+
+  SharedRuns(
+      HostList hosts,
+      List<PlannedRun> runs,
+      LockedDirectory directory,
+      PrintWriter out,
+      PrintWriter err) {
+    this.hosts = hosts;
+    this.runs = runs;
+    this.directory = directory;
+    this.out = out;
+    this.err = err;
+  }
+
+  /**
+   * Returns the exit status. The files of the output directory stay in place if this host returns
+   * to runs that have begun.
+   */
+  int executeRuns(Scenario scenario, List<Path> inputFiles)
       throws IOException, InterruptedException {
     List<String> descriptions =
         runs.stream().map(run -> run.controls().name() + "\0" + run.scenario().yaml()).toList();
-    try (HostSession session = new HostSession(hosts, descriptions)) {
-      out.println("Waiting for the other hosts.");
+    List<String> names = runs.stream().map(PlannedRun::directoryName).toList();
+    try (HostSession session = new HostSession(hosts, descriptions);
+        SharedCheck check =
+            new SharedCheck(
+                session,
+                names.stream().map(directory.getPath()::resolve).toList(),
+                warning -> out.println("  " + warning))) {
+      out.printf(
+          "This is %s. Waiting for the other hosts.%n", hosts.describeHost(hosts.localIndex()));
       int firstIndex = session.findFirstRun();
       if (firstIndex == 0 && session.findOriginNanos().isEmpty()) {
-        directory.archiveRuns(runs.stream().map(PlannedRun::directoryName).toList(), inputFiles);
+        directory.archiveRuns(names, inputFiles);
       }
       OutputDirectory.writeScenario(directory.getPath(), scenario);
-      for (PlannedRun run : runs.subList(firstIndex, runs.size())) {
-        out.printf("%n%s%n", run.getTitle());
-        session.joinRun();
-        run.execute(new ProcessRunner(session), directory.getPath(), new ProgressPrinter(out));
+      for (int index = firstIndex; index < runs.size(); index++) {
+        try {
+          executeRun(session, check, index);
+        } catch (IOException failure) {
+          return reportFailure(failure);
+        }
       }
     }
-    out.printf("%nRecorded this host's share in %s.%n", directory.getPath());
-    out.println("For the verdict, give every host's directory to marisol check.");
+    return exitStatus;
+  }
+
+  private void executeRun(HostSession session, SharedCheck check, int runIndex)
+      throws IOException, InterruptedException {
+    PlannedRun run = runs.get(runIndex);
+    out.printf("%n%s%n", run.getTitle());
+    session.joinRun();
+    run.execute(new ProcessRunner(session), directory.getPath(), new ProgressPrinter(out));
+    out.println("  checking");
+    check.offerRun(runIndex);
+    HostSession.Report report = session.agreeOnReport(() -> reportRuns(check, runIndex));
+    exitStatus = report.exitStatus();
+    if (report.host() != hosts.localIndex()) {
+      out.printf(
+          "  The report is on %s; exit status %d.%n",
+          hosts.describeHost(report.host()), exitStatus);
+    }
+    session.finishRun();
+  }
+
+  /**
+   * Checks the run at {@code lastIndex}, and the earlier ones that another host checked. The files
+   * are written after each run, since a signal may end the next.
+   */
+  private int reportRuns(SharedCheck check, int lastIndex) {
+    try {
+      for (int index = 0; index <= lastIndex; index++) {
+        PlannedRun run = runs.get(index);
+        if (!resultsByRun.containsKey(run)) {
+          check.checkRun(index).ifPresent(result -> addResult(run, result));
+        }
+      }
+      if (lastIndex < runs.size() - 1) {
+        publishResults(new PrintWriter(Writer.nullWriter()));
+        return ResultCommands.getExitStatus(resultsByRun);
+      }
+      return publishResults(out);
+    } catch (IOException failure) {
+      err.println("marisol: " + failure.getMessage());
+      return ExitStatus.combine(exitStatus, ExitStatus.INVALID);
+    }
+  }
+
+  private void addResult(PlannedRun run, RunResult result) {
+    resultsByRun.put(run, result);
+    out.printf("  %s: %s%n", run.getTitle(), result.verdict().name().toLowerCase(Locale.ROOT));
+  }
+
+  /** The runs before one that could not be made keep their verdicts. */
+  private int reportFailure(IOException failure) throws IOException {
+    err.println("marisol: " + failure.getMessage());
+    if (!resultsByRun.isEmpty()) {
+      publishResults(out);
+    }
+    return ExitStatus.combine(exitStatus, ExitStatus.INVALID);
+  }
+
+  private int publishResults(PrintWriter summary) throws IOException {
+    summary.println();
+    return ResultCommands.publishResults(
+        resultsByRun,
+        resultsByRun.size() == runs.size() ? ExitStatus.EXPECTED : ExitStatus.INVALID,
+        directory.getPath(),
+        summary);
   }
 }

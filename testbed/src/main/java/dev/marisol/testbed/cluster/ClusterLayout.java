@@ -36,6 +36,7 @@ public record ClusterLayout(
     String token,
     int hostIndex,
     int hostCount,
+    int firstGeneratorHost,
     int generatorHostCount) {
 
   public ClusterLayout {
@@ -60,6 +61,7 @@ public record ClusterLayout(
         UUID.randomUUID().toString(),
         0,
         1,
+        0,
         1);
   }
 
@@ -79,6 +81,7 @@ public record ClusterLayout(
         token,
         hosts.localIndex(),
         hosts.originalCount(),
+        hosts.getHostOfRank(0),
         hosts.generatorHostCount());
   }
 
@@ -119,9 +122,13 @@ public record ClusterLayout(
     generationsByNode.set(node, generation);
   }
 
+  boolean runsGenerators() {
+    return !listLocalGenerators(generatorHostCount).isEmpty();
+  }
+
   List<Integer> listLocalGenerators(int generatorCount) {
     return IntStream.range(0, generatorCount)
-        .filter(index -> index % generatorHostCount == hostIndex)
+        .filter(index -> firstGeneratorHost + index % generatorHostCount == hostIndex)
         .boxed()
         .toList();
   }

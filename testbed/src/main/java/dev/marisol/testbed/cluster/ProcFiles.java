@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Reads the Linux {@code /proc} file system. A read about a process that has exited throws. */
@@ -16,6 +19,10 @@ final class ProcFiles {
 
   /** Cumulative CPU time of some cores. Time stolen by a hypervisor counts as busy. */
   record CpuTimes(long busyNanos, long totalNanos) {}
+
+  /** Cumulative counts of this network namespace; see {@code Event.NetworkSample}. */
+  record NetworkCounts(
+      Map<String, Long> packetsByInterface, long sentSegments, long retransmittedSegments) {}
 
   private ProcFiles() {}
 
@@ -77,6 +84,31 @@ final class ProcFiles {
       }
     }
     return new CpuTimes((totalTicks - idleTicks) * NANOS_PER_TICK, totalTicks * NANOS_PER_TICK);
+  }
+
+  static NetworkCounts readNetworkCounts() throws IOException {
+    return parseNetworkCounts(
+        Files.readAllLines(ROOT.resolve("net/dev")), Files.readAllLines(ROOT.resolve("net/snmp")));
+  }
+
+  static NetworkCounts parseNetworkCounts(List<String> deviceLines, List<String> snmpLines) {
+    Map<String, Long> packetsByInterface = new TreeMap<>();
+    for (String line : deviceLines) {
+      if (line.contains(":")) {
+        // The name, and then eight counters of each direction, of which the second counts packets.
+        String[] fields = line.strip().split("[: ]+", -1);
+        packetsByInterface.put(fields[0], Long.parseLong(fields[2]) + Long.parseLong(fields[10]));
+      }
+    }
+    List<List<String>> namesAndValues =
+        snmpLines.stream()
+            .filter(line -> line.startsWith("Tcp:"))
+            .map(line -> List.of(line.split(" ", -1)))
+            .toList();
+    ToLongFunction<String> counter =
+        name -> Long.parseLong(namesAndValues.get(1).get(namesAndValues.get(0).indexOf(name)));
+    return new NetworkCounts(
+        packetsByInterface, counter.applyAsLong("OutSegs"), counter.applyAsLong("RetransSegs"));
   }
 
   /** Parses a list such as {@code 0-3,8}. */

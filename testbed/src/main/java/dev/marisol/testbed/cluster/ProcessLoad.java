@@ -45,6 +45,8 @@ final class ProcessLoad implements LoadControl {
   private final Map<Integer, GeneratorEvent.Progress> progressByGenerator = new HashMap<>();
   private final Map<Integer, Long> skippedCountsByGenerator = new HashMap<>();
 
+  private final CompletableFuture<Long> end = new CompletableFuture<>();
+
   ProcessLoad(ProcessGroup group, Scenario scenario, ClusterLayout layout) {
     this.group = group;
     this.scenario = scenario;
@@ -133,8 +135,14 @@ final class ProcessLoad implements LoadControl {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum)));
   }
 
+  /** Completes with the end of the arrivals on the loop's clock, once that is fixed. */
+  CompletableFuture<Long> getEndNanos() {
+    return end;
+  }
+
   @Override
   public void stopAt(long endNanos, Runnable onFinished) {
+    end.complete(endNanos);
     sendCommand(new GeneratorCommand.StopAt(endNanos), onFinished);
   }
 

@@ -12,11 +12,15 @@ import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
+import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunDescriptions;
+import dev.marisol.testbed.phase.RunEndedException;
+import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.phase.RunSequence;
+import dev.marisol.testbed.phase.RunWatchdog;
 import dev.marisol.testbed.phase.SystemUnderTest;
 import dev.marisol.testbed.phase.WarmUpStep;
 import dev.marisol.testbed.repair.RepairCoordinator;
@@ -93,15 +97,46 @@ public final class ProcessRunner implements ChainRunner {
                   description);
           ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group, ports);
-        if (scenario.service() != null) {
-          runService(run, log);
-        } else if (session == null) {
-          run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
-        } else {
-          run.runWithHosts(session, log);
+        try {
+          if (scenario.service() != null) {
+            runService(run, log);
+          } else if (session == null) {
+            run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
+          } else {
+            run.runWithHosts(session, log);
+          }
+        } catch (IOException failure) {
+          handleFailure(failure, run, startNanos > 0, log);
         }
       }
     }
+  }
+
+  /**
+   * Records {@code failure} if it leaves a run that can be checked, and otherwise throws it. Other
+   * hosts go on without a host that has only nodes, once the run has begun.
+   */
+  private void handleFailure(IOException failure, Run run, boolean hasRejoined, EventLogWriter log)
+      throws IOException, InterruptedException {
+    RunRecorder recorder = run.group().getRecorder();
+    String reason = String.valueOf(failure.getMessage());
+    boolean endsRun = failure.getCause() instanceof RunEndedException;
+    if (session != null
+        && !hasRejoined
+        && (endsRun || run.layout().runsGenerators() || !recorder.isRecording())) {
+      reason =
+          endsRun
+              ? reason
+              : session.getHosts().describeHost(run.layout().hostIndex()) + " failed: " + reason;
+      session.failRun(reason);
+      session.waitUntilSent();
+      endsRun = true;
+    }
+    if (!endsRun || !recorder.isRecording()) {
+      throw failure;
+    }
+    run.listener().onPhase("stopping: " + reason);
+    log.writeEvent(new Event.RunFailed(recorder.getElapsedNanos(), reason));
   }
 
   private void runService(Run run, EventLogWriter log) throws IOException, InterruptedException {
@@ -146,7 +181,6 @@ public final class ProcessRunner implements ChainRunner {
             .execute(() -> hosts.copySamples(scenario.topology().getFirstIndex(Tier.STORE)));
         runChain(hosts, session.getHosts(), hosts::shareRepairs);
       }
-      session.finishRun();
     }
 
     /** Runs until it is interrupted. A power loss must leave a log that can be read. */
@@ -176,11 +210,20 @@ public final class ProcessRunner implements ChainRunner {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
-      ChainModel model = ChainModels.describeProcesses(scenario, controls, cluster.awaitPreload());
-      context
-          .recorder()
-          .runAtStart(
-              () -> context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
+      CachePreload preload = cluster.awaitPreload();
+      if (layout.hostIndex() == layout.firstGeneratorHost()) {
+        ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
+        context
+            .recorder()
+            .runAtStart(
+                () ->
+                    context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
+      }
+      if (layout.runsGenerators()) {
+        RunWatchdog watchdog = new RunWatchdog(scenario, context, group::fail);
+        context.recorder().runAtStart(watchdog::watchPreTriggerPeriod);
+        var unused = load.getEndNanos().thenAccept(watchdog::limitFinalSteps);
+      }
       List<WarmUpStep> warmUpSteps =
           new WarmUpPlan(
                   scenario.workload().rateProfile().getMaxRate(),

@@ -3,10 +3,13 @@ package dev.marisol.testbed.cluster;
 import dev.marisol.checker.events.Event;
 import java.io.IOException;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
-/** Records the CPU and memory of each node and of the host, once a second. */
+/**
+ * Records the CPU and memory of each node and of the host, and the host's packets, once a second.
+ */
 final class ResourceSampler {
   private static final long INTERVAL_MILLIS = 1000;
 
@@ -21,6 +24,7 @@ final class ResourceSampler {
   /** Samples until the thread is interrupted. */
   void runSampling() throws IOException, InterruptedException {
     ProcFiles.CpuTimes previous = ProcFiles.readCpuTimes();
+    ProcFiles.NetworkCounts network = ProcFiles.readNetworkCounts();
     while (true) {
       pidsByNode.get().forEach(this::sampleProcess);
       Thread.sleep(INTERVAL_MILLIS);
@@ -31,7 +35,26 @@ final class ResourceSampler {
       long availableBytes = ProcFiles.readAvailableMemoryBytes();
       recordEvent(time -> new Event.HostSample(time, Math.min(1, utilization), availableBytes));
       previous = current;
+      network = sampleNetwork(network);
     }
+  }
+
+  /** Records the increase since {@code previous}, and returns the new counts. */
+  private ProcFiles.NetworkCounts sampleNetwork(ProcFiles.NetworkCounts previous)
+      throws IOException {
+    ProcFiles.NetworkCounts current = ProcFiles.readNetworkCounts();
+    Map<String, Long> packetsByInterface = new TreeMap<>(current.packetsByInterface());
+    packetsByInterface.replaceAll(
+        (name, count) -> count - previous.packetsByInterface().getOrDefault(name, count));
+    packetsByInterface.values().removeIf(count -> count <= 0);
+    recordEvent(
+        time ->
+            new Event.NetworkSample(
+                time,
+                packetsByInterface,
+                current.sentSegments() - previous.sentSegments(),
+                current.retransmittedSegments() - previous.retransmittedSegments()));
+    return current;
   }
 
   private void sampleProcess(int node, long pid) {

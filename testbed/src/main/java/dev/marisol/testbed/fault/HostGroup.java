@@ -47,6 +47,14 @@ public interface HostGroup {
     return CompletableFuture.completedFuture(Duration.ZERO);
   }
 
+  /** Gives the other hosts the latest figures of this one. */
+  default void shareProgress(HostProgress progress) {}
+
+  /** Returns the latest figures of each other host. */
+  default List<HostProgress> listOtherProgress() {
+    return List.of();
+  }
+
   /** Returns time zero on the loop's clock if this runner rejoins a run that has begun. */
   default OptionalLong findOriginNanos() {
     return OptionalLong.empty();

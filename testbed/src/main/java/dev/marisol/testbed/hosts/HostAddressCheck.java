@@ -4,16 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Verifies that this machine is the one at its entry of {@code --hosts}. A second machine with the
- * same index would run replicas that vote under the names of the first one's.
+ * Finds this machine's entry of {@code --hosts}, and verifies it. A second machine with the same
+ * index would run replicas that vote under the names of the first one's.
  */
 public final class HostAddressCheck {
   private static final int TIMEOUT_MILLIS = 5_000;
@@ -22,6 +30,57 @@ public final class HostAddressCheck {
   private static final int READ_TIMEOUT_MILLIS = 100;
 
   private HostAddressCheck() {}
+
+  /**
+   * Returns the index of the one host with an address of this machine. If there are several, the
+   * address to bind selects among them.
+   *
+   * @throws IllegalArgumentException if that leaves none, or more than one
+   */
+  public static int findLocalIndex(HostList hosts) {
+    List<InetAddress> bound = resolveName(hosts.bindHost());
+    boolean bindsAll = bound.stream().allMatch(InetAddress::isAnyLocalAddress);
+    List<Integer> localHosts =
+        IntStream.range(0, hosts.names().size())
+            .parallel()
+            .filter(
+                host ->
+                    resolveName(hosts.names().get(host)).stream()
+                        .anyMatch(
+                            address ->
+                                isLocalAddress(address) && (bindsAll || bound.contains(address))))
+            .boxed()
+            .toList();
+    if (localHosts.size() != 1) {
+      throw new IllegalArgumentException(
+          "exactly one host must have an address of this machine at --bind %s, got %s; give --host-index"
+              .formatted(
+                  hosts.bindHost(),
+                  localHosts.isEmpty()
+                      ? "none of " + hosts.names()
+                      : localHosts.stream()
+                          .map(hosts::describeHost)
+                          .collect(Collectors.joining(", "))));
+    }
+    return localHosts.get(0);
+  }
+
+  /** The name of another host need not exist yet. */
+  private static List<InetAddress> resolveName(String name) {
+    try {
+      return List.of(InetAddress.getAllByName(name));
+    } catch (UnknownHostException unknown) {
+      return List.of();
+    }
+  }
+
+  private static boolean isLocalAddress(InetAddress address) {
+    try {
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (SocketException failure) {
+      throw new UncheckedIOException("cannot list this machine's addresses", failure);
+    }
+  }
 
   /**
    * Sends a nonce to this host's listed address, and expects it on the runner's port, which must be

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Validate;
 
 /**
@@ -32,6 +33,8 @@ import org.apache.commons.lang3.Validate;
  * JSON. Confined to its event loop.
  */
 public final class HostLinks<T> {
+  private static final int MAX_TEXT_LENGTH = 1000;
+
   private final NettyEventLoop loop;
   private final Class<T> type;
   private final NettyTransport transport;
@@ -75,12 +78,24 @@ public final class HostLinks<T> {
               ? new InetSocketAddress(name, port)
               : InetSocketAddress.createUnresolved(name, port));
       if (host != hosts.localIndex()) {
-        clientsByHost.put(
-            host,
-            new RpcClient(
-                loop, transport, new SplittableRandom(host), host, new RpcClient.Listener() {}));
+        clientsByHost.put(host, createClient(host));
       }
     }
+  }
+
+  /** Fails the open calls to {@code host}, and makes no attempt to connect until the next call. */
+  void disconnectHost(int host) {
+    requireNonNull(clientsByHost.put(host, createClient(host))).close();
+  }
+
+  private RpcClient createClient(int host) {
+    return new RpcClient(
+        loop, transport, new SplittableRandom(host), host, new RpcClient.Listener() {});
+  }
+
+  /** Returns a text from another host in a form that is safe to print. */
+  static String sanitizeText(String text) {
+    return StringUtils.abbreviate(text, MAX_TEXT_LENGTH).replaceAll("\\p{Cc}", " ");
   }
 
   /**

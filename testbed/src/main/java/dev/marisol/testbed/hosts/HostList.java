@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,12 @@ import org.jspecify.annotations.Nullable;
  * agreement.
  *
  * @param names the name or address by which the others reach each host, in the same order on all
- * @param zones the zone of each host, or empty without zones
+ * @param zones the zone of each host that runs nodes, or empty without zones
  * @param originalCount how many hosts, from the first, the chain began with
+ * @param loadHostCount how many hosts, up to the last original one, run no node and have no zone
  * @param acceptsHosts whether hosts may be added, and the topology has their reserved slots
  * @param localIndex the index of this host in {@code names}
- * @param generatorHostCount how many hosts, from the first, run load generators
+ * @param generatorHostCount how many hosts run load generators: the load hosts, or else the first
  * @param bindHost the local address on which this host's processes listen
  * @param token the secret that the hosts share
  */
@@ -44,6 +46,7 @@ public record HostList(
     List<String> names,
     List<String> zones,
     int originalCount,
+    int loadHostCount,
     boolean acceptsHosts,
     int localIndex,
     int generatorHostCount,
@@ -109,6 +112,7 @@ public record HostList(
             ? entries.stream().map(entry -> StringUtils.substringAfter(entry, '@')).toList()
             : List.of(),
         entries.size(),
+        /* loadHostCount= */ 0,
         /* acceptsHosts= */ false,
         localIndex,
         generatorHostCount,
@@ -120,7 +124,70 @@ public record HostList(
   /** Returns this list for a chain that accepts hosts, and began with the first {@code count}. */
   public HostList withOriginalCount(int count) {
     return new HostList(
-        names, zones, count, true, localIndex, generatorHostCount, basePort, bindHost, token);
+        names,
+        zones,
+        count,
+        loadHostCount,
+        true,
+        localIndex,
+        generatorHostCount,
+        basePort,
+        bindHost,
+        token);
+  }
+
+  /** Returns this list followed by {@code loadNames}, which run all generators and nothing else. */
+  public HostList withLoadHosts(List<String> loadNames) {
+    if (loadNames.stream().anyMatch(name -> name.contains("@"))) {
+      throw new IllegalArgumentException(
+          "--load-hosts must have names without a zone, got " + loadNames);
+    }
+    return new HostList(
+        Stream.concat(names.stream(), loadNames.stream()).toList(),
+        zones,
+        names.size() + loadNames.size(),
+        loadNames.size(),
+        acceptsHosts,
+        localIndex,
+        loadNames.size(),
+        basePort,
+        bindHost,
+        token);
+  }
+
+  public HostList withLocalIndex(int index) {
+    return new HostList(
+        names,
+        zones,
+        originalCount,
+        loadHostCount,
+        acceptsHosts,
+        index,
+        generatorHostCount,
+        basePort,
+        bindHost,
+        token);
+  }
+
+  /** Returns how many hosts, from the first, run the initial nodes. */
+  public int countNodeHosts() {
+    return originalCount - loadHostCount;
+  }
+
+  /**
+   * Returns the position of {@code host} in the order that begins with the generator hosts. A run
+   * has a verdict only where its histories are, so the host with the lowest rank reports it.
+   */
+  public int getRank(int host) {
+    return Math.floorMod(host - getHostOfRank(0), names.size());
+  }
+
+  public int getHostOfRank(int rank) {
+    return (countNodeHosts() % originalCount + rank) % names.size();
+  }
+
+  public boolean runsGenerators(int host) {
+    return getRank(host) < generatorHostCount;
   }
 
   /** Returns the added hosts in the form of {@link #parseEntries}. */
@@ -157,9 +224,9 @@ public record HostList(
     List<Integer> originalHosts =
         zones.isEmpty()
             ? IntStream.range(0, original.countSlots())
-                .mapToObj(node -> node % originalCount)
+                .mapToObj(node -> node % countNodeHosts())
                 .toList()
-            : new ZonePlacement(original, zones.subList(0, originalCount)).assignNodes();
+            : new ZonePlacement(original, zones.subList(0, countNodeHosts())).assignNodes();
     return IntStream.range(0, topology.countSlots())
         .mapToObj(
             node -> {
@@ -182,9 +249,12 @@ public record HostList(
   public RepairSettings createRepairSettings(Topology topology, @Nullable Duration delay) {
     return new RepairSettings(
         topology,
-        Objects.requireNonNullElse(delay, RepairSettings.DEFAULT_DELAY),
+        // A load host plans no repair, and so never offers itself for one.
+        loadHostCount > 0 && runsGenerators(localIndex)
+            ? null
+            : Objects.requireNonNullElse(delay, RepairSettings.DEFAULT_DELAY),
         zones.isEmpty()
-            ? IntStream.range(0, names.size()).mapToObj(Integer::toString).toList()
+            ? IntStream.range(0, names.size() - loadHostCount).mapToObj(Integer::toString).toList()
             : zones,
         assignNodes(topology),
         localIndex);
@@ -197,10 +267,10 @@ public record HostList(
 
   /** Throws {@link IllegalArgumentException} unless {@code topology} fits these hosts and ports. */
   public void checkTopology(Topology topology) {
-    if (originalCount < topology.replicas()) {
+    if (countNodeHosts() < topology.replicas()) {
       throw new IllegalArgumentException(
           "--hosts must have a host for each of topology.replicas = %d, got %d"
-              .formatted(topology.replicas(), originalCount));
+              .formatted(topology.replicas(), countNodeHosts()));
     }
     int endPort =
         IntStream.range(topology.countNodes(), topology.countSlots())
@@ -271,7 +341,8 @@ public record HostList(
   private List<String> listEntries() {
     return IntStream.range(0, names.size())
         .mapToObj(
-            host -> zones.isEmpty() ? names.get(host) : names.get(host) + "@" + zones.get(host))
+            host ->
+                host >= zones.size() ? names.get(host) : names.get(host) + "@" + zones.get(host))
         .toList();
   }
 
@@ -310,7 +381,10 @@ public record HostList(
         String.join(
             "\0",
             token,
-            listEntries().subList(0, originalCount) + "/" + generatorHostCount,
+            listEntries().subList(0, originalCount)
+                + "/"
+                + generatorHostCount
+                + (loadHostCount > 0 ? "/load" : ""),
             purpose);
     try {
       return HexFormat.of()

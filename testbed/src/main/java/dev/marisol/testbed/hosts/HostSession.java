@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.testbed.run.ExitStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -25,8 +27,16 @@ public final class HostSession implements AutoCloseable {
   /** The user may still be starting the command on other hosts. */
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Lets this host's last decisions reach the others. */
-  private static final Duration LEAVE_DELAY = Duration.ofSeconds(1);
+  /** The longest that a host goes on relaying for the others once it needs nothing from them. */
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Lets this host's last state reach its neighbors. */
+  private static final Duration LEAVE_DELAY = Duration.ofMillis(300);
+
+  private static final long NO_STATUS = -1;
+
+  /** The host that wrote the report of the runs so far, and their exit status. */
+  public record Report(int host, int exitStatus) {}
 
   private final HostList hosts;
   private final int runCount;
@@ -79,13 +89,64 @@ public final class HostSession implements AutoCloseable {
     return runId;
   }
 
+  /**
+   * Has one host run {@code reporter}, which returns an exit status, once all have recorded the
+   * current run. If that host is lost first, the next one takes over.
+   */
+  public Report agreeOnReport(IntSupplier reporter) throws IOException, InterruptedException {
+    int localRank = hosts.getRank(hosts.localIndex());
+    for (int attempt = 0; ; attempt++) {
+      long rank = -agreeOnMaximum("reporter/" + attempt, -localRank);
+      long status =
+          agreeOnMaximum("status/" + attempt, rank == localRank ? reporter.getAsInt() : NO_STATUS);
+      // Hosts that were cut off can have chosen a reporter among themselves, without this one.
+      if (rank >= 0
+          && rank <= localRank
+          && status >= ExitStatus.EXPECTED
+          && status <= ExitStatus.INVALID) {
+        return new Report(hosts.getHostOfRank((int) rank), (int) status);
+      }
+    }
+  }
+
+  /** Ends the current run on every host. */
+  public void failRun(String reason) {
+    updateProtocol(protocol -> protocol.failRun(reason));
+  }
+
   /** Moves on to the next run. The group of this one reports nothing more. */
   public void finishRun() throws InterruptedException {
     boolean isLast = ++runIndex == runCount;
     loop.runAndWait(() -> protocol.finishRun(isLast));
-    if (isLast) {
-      Thread.sleep(LEAVE_DELAY.toMillis());
+    long endNanos = System.nanoTime() + LEAVE_TIMEOUT.toNanos();
+    while (isLast
+        && !loop.callAndWait(protocol::haveOthersFinishedRun)
+        && System.nanoTime() < endNanos) {
+      Thread.sleep(10);
     }
+    if (isLast) {
+      waitUntilSent();
+    }
+  }
+
+  /** Gives the latest state of this host the time to reach the others, before the command ends. */
+  public void waitUntilSent() throws InterruptedException {
+    Thread.sleep(LEAVE_DELAY.toMillis());
+  }
+
+  /** The wait is bounded, since a silent host is lost. */
+  private long agreeOnMaximum(String key, long localValue)
+      throws IOException, InterruptedException {
+    try {
+      return callProtocol(own -> own.agreeOnMaximum(key, localValue)).get();
+    } catch (ExecutionException exception) {
+      throw toIoException(exception);
+    }
+  }
+
+  private static IOException toIoException(ExecutionException exception) {
+    return new IOException(
+        Objects.requireNonNullElse(exception.getCause(), exception).getMessage(), exception);
   }
 
   /** Starts {@code operation} on this session's thread. Its result fails if that thread does. */
@@ -104,8 +165,7 @@ public final class HostSession implements AutoCloseable {
     try {
       return callProtocol(unused -> operation.get()).get(joinTimeout.toMillis(), MILLISECONDS);
     } catch (ExecutionException exception) {
-      throw new IOException(
-          Objects.requireNonNullElse(exception.getCause(), exception).getMessage(), exception);
+      throw toIoException(exception);
     } catch (TimeoutException timeout) {
       String names =
           loop.callAndWait(protocol::listMissingHosts).stream()

@@ -3,6 +3,8 @@ package dev.marisol.testbed.hosts;
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.fault.HostProgress;
+import dev.marisol.testbed.phase.RunEndedException;
 import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.repair.RepairReport;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   private final RunRecorder recorder;
   private final List<Integer> hostsByNode;
   private final OptionalLong originNanos;
+  private final Map<Integer, HostProgress> progressByHost = new ConcurrentHashMap<>();
   private @Nullable RepairCoordinator repairs;
   private boolean isClosed;
 
@@ -44,7 +48,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
    *
    * @param silenceTimeout a partition that is shorter only delays the agreements
    * @param emptyDisks whether this host's replicas have no data
-   * @return fails if a host is lost before the run has a time zero
+   * @return fails if a host is lost before the run has a time zero, or another host ends the run
    */
   public CompletableFuture<Void> monitorHosts(Duration silenceTimeout, boolean emptyDisks) {
     EventRecorder outages = new EventRecorder();
@@ -54,7 +58,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
           long timeZeroNanos = loop.nanoTime() - recorder.getElapsedNanos();
           session.updateProtocol(protocol -> protocol.startMeasuring(timeZeroNanos));
         });
-    return outages.earlyLoss;
+    return outages.runFailure;
   }
 
   /** Exchanges the reports of {@code coordinator} with the other hosts from now on. Thread-safe. */
@@ -63,14 +67,17 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
     session.updateProtocol(protocol -> protocol.shareRepairs(coordinator::getReport));
   }
 
-  /** Sends host 0 enough samples of the nodes from {@code firstNode} on to count their queries. */
+  /**
+   * Sends the first generator host enough samples of the nodes from {@code firstNode} on to count
+   * their queries.
+   */
   public void copySamples(int firstNode) {
     Map<Integer, Long> nextCopyNanosByNode = new HashMap<>();
     recorder.addListener(
         event -> {
           if (event instanceof Event.NodeSample sample
               && sample.node() >= firstNode
-              && !isOnHost(sample.node(), 0)
+              && !isOnHost(sample.node(), session.getHosts().getHostOfRank(0))
               && sample.timeNanos()
                   >= nextCopyNanosByNode.getOrDefault(sample.node(), Long.MIN_VALUE)) {
             nextCopyNanosByNode.put(sample.node(), sample.timeNanos() + COPY_INTERVAL_NANOS);
@@ -87,6 +94,16 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   @Override
   public CompletableFuture<Duration> agreeOnLastOutage(String key) {
     return callProtocol(protocol -> protocol.agreeOnLastOutage(key)).thenApply(Duration::ofNanos);
+  }
+
+  @Override
+  public void shareProgress(HostProgress progress) {
+    session.updateProtocol(protocol -> protocol.shareProgress(progress));
+  }
+
+  @Override
+  public List<HostProgress> listOtherProgress() {
+    return List.copyOf(progressByHost.values());
   }
 
   @Override
@@ -119,7 +136,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   }
 
   private final class EventRecorder implements RemoteRunners.Listener {
-    private final CompletableFuture<Void> earlyLoss = new CompletableFuture<>();
+    private final CompletableFuture<Void> runFailure = new CompletableFuture<>();
 
     @Override
     public void onHostLost(int host, long lastMessageNanos, String reason) {
@@ -131,7 +148,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
       executeOnLoop(
           () -> {
             if (!recorder.isRecording() && originNanos.isEmpty()) {
-              earlyLoss.completeExceptionally(
+              runFailure.completeExceptionally(
                   new IOException(
                       session.getHosts().describeHost(host)
                           + " was lost during start-up: "
@@ -160,6 +177,16 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
               repairs.receiveReport(host, report);
             }
           });
+    }
+
+    @Override
+    public void onProgress(int host, HostProgress progress) {
+      progressByHost.put(host, progress);
+    }
+
+    @Override
+    public void onRunFailed(String reason) {
+      executeOnLoop(() -> runFailure.completeExceptionally(new RunEndedException(reason)));
     }
 
     @Override

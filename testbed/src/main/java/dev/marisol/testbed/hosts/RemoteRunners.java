@@ -3,6 +3,7 @@ package dev.marisol.testbed.hosts;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.testbed.fault.HostProgress;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
 import dev.marisol.testbed.repair.RepairReport;
 import java.time.Duration;
@@ -32,11 +33,23 @@ final class RemoteRunners {
     void onSample(int host, Event.NodeSample sample);
 
     void onRepairReport(int host, RepairReport report);
+
+    void onProgress(int host, HostProgress progress);
+
+    void onRunFailed(String reason);
   }
 
+  /**
+   * The {@code state} of a host when it sent heartbeat number {@code beat}, at {@code timeNanos}.
+   */
+  record Report(RunnerState state, long beat, long timeNanos) {}
+
   private static final class Remote {
-    @Nullable RunnerState state;
+    @Nullable Report report;
+
+    /** The time of {@link #report}, or the start of the run if that is later. */
     long lastMessageNanos;
+
     boolean isLost;
     boolean isRestarted;
 
@@ -73,33 +86,70 @@ final class RemoteRunners {
     }
   }
 
-  void addState(RunnerState state, long nowNanos) {
+  /** Returns false, and ignores {@code report}, unless it is the latest of its host. */
+  boolean addReport(Report report) {
+    RunnerState state = report.state();
     Remote remote = requireNonNull(remotesByHost.get(state.host()));
+    Report previous = remote.report;
+    if (previous != null) {
+      boolean isSameRunner = previous.state().incarnation() == state.incarnation();
+      if (isSameRunner
+          ? report.beat() <= previous.beat()
+          : report.timeNanos() <= previous.timeNanos()) {
+        return false;
+      }
+      if (!isSameRunner) {
+        markLost(state.host(), remote, "its command was started again");
+        remote.isRestarted = remote.isLost;
+      }
+    }
+    remote.report = report;
+    remote.lastMessageNanos =
+        previous == null && listener.isEmpty()
+            ? report.timeNanos()
+            : Math.max(remote.lastMessageNanos, report.timeNanos());
     if (state.runIndex() == runIndex) {
-      listener.ifPresent(
-          target -> state.samples().forEach(sample -> target.onSample(state.host(), sample)));
+      listener.ifPresent(target -> notifyListener(target, remote, state));
     }
-    RunnerState previous = remote.state;
-    if (previous != null && previous.incarnation() != state.incarnation()) {
-      markLost(state.host(), remote, "its command was started again");
-      remote.isRestarted = remote.isLost;
-    } else if (previous != null && previous.sequence() > state.sequence()) {
-      return;
+    return true;
+  }
+
+  private void notifyListener(Listener target, Remote remote, RunnerState state) {
+    target.onRepairReport(state.host(), state.repairs());
+    target.onProgress(state.host(), state.progress());
+    if (state.failure() != null) {
+      target.onRunFailed(state.failure());
     }
-    remote.state = state;
-    remote.lastMessageNanos = nowNanos;
-    if (state.runIndex() == runIndex) {
-      listener.ifPresent(target -> target.onRepairReport(state.host(), state.repairs()));
-    }
-    if (remote.isLost && state.runIndex() == runIndex && state.phase() == Phase.MEASURING) {
-      listener
-          .orElseThrow()
-          .onHostReturned(
-              state.host(), nowNanos, remote.isRestarted, remote.isRestarted && state.emptyDisks());
+    if (remote.isLost && state.phase() == Phase.MEASURING) {
+      target.onHostReturned(
+          state.host(),
+          remote.lastMessageNanos,
+          remote.isRestarted,
+          remote.isRestarted && state.emptyDisks());
       remote.isLost = false;
       remote.isRestarted = false;
-      recordOutage(nowNanos);
+      recordOutage(remote.lastMessageNanos);
     }
+  }
+
+  void addSample(Event.SampleCopied copy) {
+    listener.ifPresent(target -> target.onSample(copy.host(), copy.sample()));
+  }
+
+  boolean isAlive(int host, long nowNanos) {
+    Remote remote = requireNonNull(remotesByHost.get(host));
+    return remote.report != null && !remote.isSilent(nowNanos);
+  }
+
+  boolean isLost(int host) {
+    return requireNonNull(remotesByHost.get(host)).isLost;
+  }
+
+  /** Returns the latest report of each host that has sent one, lost or not. */
+  List<Report> listReports() {
+    return remotesByHost.values().stream()
+        .flatMap(remote -> Stream.ofNullable(remote.report))
+        .toList();
   }
 
   void detectSilentHosts(long nowNanos) {
@@ -126,20 +176,24 @@ final class RemoteRunners {
             .anyMatch(
                 remote ->
                     !remote.isLost
-                        && remote.state != null
-                        && remote.state.phase() != Phase.FINISHED
+                        && remote.report != null
+                        && remote.report.state().phase() != Phase.FINISHED
                         && remote.isSilent(nowNanos));
   }
 
+  /** Returns empty for this host. */
   Optional<RunnerState> findState(int host) {
-    return Optional.ofNullable(requireNonNull(remotesByHost.get(host)).state);
+    return Optional.ofNullable(remotesByHost.get(host))
+        .map(remote -> remote.report)
+        .map(Report::state);
   }
 
   /** Returns the latest state of each host that has sent one and is not lost. */
   List<RunnerState> listStates() {
     return remotesByHost.values().stream()
         .filter(remote -> !remote.isLost)
-        .flatMap(remote -> Stream.ofNullable(remote.state))
+        .flatMap(remote -> Stream.ofNullable(remote.report))
+        .map(Report::state)
         .toList();
   }
 

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.testbed.fault.HostProgress;
+import dev.marisol.testbed.hosts.RunnerMessage.Heartbeat;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
 import dev.marisol.testbed.repair.RepairReport;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,16 +19,20 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the runners of one command in step, without a coordinator. Each sends its {@link
- * RunnerState} to all others at a fixed interval, and when it has news. A key is decided by the
- * proposals of all hosts that are not lost, or by another host's decision, so a runner that rejoins
- * catches up by running the same sequence. Confined to its event loop.
+ * Keeps the runners of one command in step, without a coordinator. The {@link HeartbeatRelay} gives
+ * each the {@link RunnerState} of all others. A key is decided by the proposals of all hosts that
+ * are not lost, or by another host's decision, so a runner that rejoins catches up by running the
+ * same sequence. Confined to its event loop.
  */
-final class RunnerProtocol {
+final class RunnerProtocol implements HeartbeatRelay.Owner {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The silences of replicas change with every sample, and matter only after a second. */
+  private static final Duration SILENCE_UPDATE_INTERVAL = Duration.ofMillis(500);
+
   private static final String JOIN_KEY = "join";
 
   /** A JSON reader that uses doubles keeps integers below this exact. */
@@ -37,20 +42,26 @@ final class RunnerProtocol {
 
   private final NettyEventLoop loop;
   private final int localHost;
-  private final HostLinks<RunnerState> links;
+  private final boolean isRoot;
+  private final HostLinks<RunnerMessage> links;
+  private final HeartbeatRelay relay;
+  private final ShareExchange exchange;
   private final RemoteRunners remotes;
-  private final long incarnation = new SecureRandom().nextLong();
+  private final int incarnation = new SecureRandom().nextInt();
   private final Map<String, Proposal> proposalsByKey = new LinkedHashMap<>();
   private final Map<String, Long> decisionsByKey = new HashMap<>();
   private final CompletableFuture<Integer> firstRunIndex = new CompletableFuture<>();
-  private final List<Event.NodeSample> unsentSamples = new ArrayList<>();
+
   private Supplier<RepairReport> repairReports = () -> RepairReport.NONE;
   private Phase phase = Phase.STARTING;
   private int runIndex;
   private long originNanos;
-  private long sequence;
+  private @Nullable RunnerState ownState;
+  private RepairReport repairs = RepairReport.NONE;
+  private long repairsNanos;
+  private HostProgress progress = HostProgress.NONE;
+  private @Nullable String failure;
   private boolean emptyDisks;
-  private boolean isBroadcastPending;
 
   RunnerProtocol(NettyEventLoop loop, HostList hosts, List<String> runDescriptions) {
     this.loop = loop;
@@ -60,21 +71,33 @@ final class RunnerProtocol {
             loop,
             hosts,
             String.join("\0", runDescriptions),
-            RunnerState.class,
-            state -> state.checkBounds(hosts, runDescriptions.size()));
+            RunnerMessage.class,
+            message -> message.checkBounds(hosts, runDescriptions.size()));
     remotes = new RemoteRunners(links.listOtherHosts());
+    isRoot = hosts.getRank(localHost) == 0;
+    relay = new HeartbeatRelay(loop, hosts, links, remotes, this);
+    exchange = new ShareExchange(loop, links, remotes::isLost);
+  }
+
+  ShareExchange getExchange() {
+    return exchange;
   }
 
   /** Completes with the index of the run that the other hosts are in, or are about to start. */
   CompletableFuture<Integer> findFirstRun() {
-    links.serveRequests(
-        state -> {
-          receiveState(state);
-          return CompletableFuture.completedFuture(createState(state.host()));
-        });
+    links.serveRequests(request -> CompletableFuture.completedFuture(answerRequest(request)));
     sendHeartbeats();
     selectFirstRun();
     return firstRunIndex;
+  }
+
+  private RunnerMessage answerRequest(RunnerMessage request) {
+    if (request instanceof Heartbeat heartbeat) {
+      return relay.answerHeartbeat(heartbeat);
+    }
+    return request instanceof RunnerMessage.ChunkRequest chunk
+        ? exchange.serveChunk(chunk)
+        : new RunnerMessage.Refusal("expected a request");
   }
 
   /**
@@ -111,7 +134,7 @@ final class RunnerProtocol {
   void startMeasuring(long newOriginNanos) {
     originNanos = newOriginNanos;
     phase = Phase.MEASURING;
-    scheduleBroadcast();
+    relay.schedulePush();
   }
 
   /** Sends the latest of {@code reports} with each state of the current run. */
@@ -120,21 +143,42 @@ final class RunnerProtocol {
   }
 
   void copySample(Event.NodeSample sample) {
-    unsentSamples.add(sample);
+    relay.forwardSample(new Event.SampleCopied(0, localHost, sample));
+  }
+
+  void shareProgress(HostProgress newProgress) {
+    progress = newProgress;
+  }
+
+  /** Ends the current run on every host. */
+  void failRun(String reason) {
+    failure = reason;
+    relay.schedulePush();
+  }
+
+  /** Returns whether every host that still replies has gone on from the previous run. */
+  boolean haveOthersFinishedRun() {
+    return remotes.listStates().stream()
+        .allMatch(
+            state ->
+                state.runIndex() >= runIndex || !remotes.isAlive(state.host(), loop.nanoTime()));
   }
 
   void finishRun(boolean isLast) {
-    unsentSamples.clear();
+    proposalsByKey.clear();
+    progress = HostProgress.NONE;
+    failure = null;
     repairReports = () -> RepairReport.NONE;
     remotes.stopMonitoring();
     runIndex++;
     phase = isLast ? Phase.FINISHED : Phase.JOINING;
+    relay.schedulePush();
   }
 
   CompletableFuture<Long> agreeOnMaximum(String key, long localValue) {
     Proposal proposal = new Proposal(localValue, new CompletableFuture<>());
     proposalsByKey.put(qualifyKey(key), proposal);
-    scheduleBroadcast();
+    relay.schedulePush();
     decideKeys();
     return proposal.result();
   }
@@ -157,81 +201,99 @@ final class RunnerProtocol {
   private void sendHeartbeats() {
     remotes.detectSilentHosts(loop.nanoTime());
     decideKeys();
-    scheduleBroadcast();
+    relay.sendHeartbeats();
     loop.schedule(HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
   }
 
-  private void scheduleBroadcast() {
-    if (!isBroadcastPending) {
-      isBroadcastPending = true;
-      loop.execute(this::broadcastState);
-    }
-  }
-
-  private void broadcastState() {
-    isBroadcastPending = false;
-    for (int host : links.listOtherHosts()) {
-      var unused =
-          links
-              .callHost(host, createState(host), CALL_TIMEOUT)
-              .thenAccept(reply -> reply.ifPresent(this::receiveState));
-    }
-  }
-
-  private RunnerState createState(int receiver) {
+  @Override
+  public RunnerState updateState() {
     Map<String, Long> proposals = new HashMap<>();
     proposalsByKey.forEach((key, proposal) -> proposals.put(key, proposal.value()));
     Map<String, Long> decisions = new HashMap<>();
-    for (String key :
-        remotes.findState(receiver).map(RunnerState::proposals).orElse(Map.of()).keySet()) {
-      decisions.compute(key, (sameKey, absent) -> decisionsByKey.get(key));
+    for (RemoteRunners.Report report : remotes.listReports()) {
+      for (String key : report.state().proposals().keySet()) {
+        decisions.compute(key, (sameKey, absent) -> decisionsByKey.get(key));
+      }
     }
-    List<Event.NodeSample> samples = receiver == 0 ? List.copyOf(unsentSamples) : List.of();
-    if (receiver == 0) {
-      unsentSamples.clear();
-    }
-    return new RunnerState(
-        localHost,
-        incarnation,
-        ++sequence,
-        runIndex,
-        phase,
-        loop.nanoTime() - originNanos,
-        emptyDisks,
-        proposals,
-        decisions,
-        samples,
-        repairReports.get());
+    long version = ownState == null ? 0 : ownState.version();
+    RunnerState state =
+        new RunnerState(
+            localHost,
+            incarnation,
+            version,
+            runIndex,
+            phase,
+            emptyDisks,
+            proposals,
+            decisions,
+            updateRepairs(),
+            progress,
+            failure);
+    ownState = state.equals(ownState) ? state : state.withVersion(version + 1);
+    return ownState;
   }
 
-  private void receiveState(RunnerState state) {
-    // An earlier run of the same command may still be leaving.
-    if (phase == Phase.STARTING && state.phase() == Phase.FINISHED) {
-      return;
+  private RepairReport updateRepairs() {
+    RepairReport latest = repairReports.get();
+    if (!latest.equals(
+            new RepairReport(
+                repairs.locations(),
+                repairs.hasRoom(),
+                repairs.learnerGenerationsByNode(),
+                latest.silences()))
+        || loop.nanoTime() - repairsNanos >= SILENCE_UPDATE_INTERVAL.toNanos()) {
+      repairs = latest;
+      repairsNanos = loop.nanoTime();
     }
-    remotes.addState(state, loop.nanoTime());
+    return repairs;
+  }
+
+  @Override
+  public long getElapsedNanos() {
+    return loop.nanoTime() - originNanos;
+  }
+
+  /** An earlier run of the same command may still be leaving. */
+  @Override
+  public boolean acceptsHeartbeat(Heartbeat heartbeat) {
+    return phase != Phase.STARTING || heartbeat.sender().phase() != Phase.FINISHED;
+  }
+
+  @Override
+  public void onHeartbeat(Heartbeat heartbeat) {
+    RunnerState sender = heartbeat.sender();
+    if (phase == Phase.STARTING && isAhead(sender)) {
+      originNanos = loop.nanoTime() - heartbeat.elapsedNanos();
+      enterRun(sender.runIndex(), sender.phase().hasTimeZero() ? Phase.REJOINING : Phase.JOINING);
+    }
+    if (sender.runIndex() == runIndex) {
+      heartbeat.samples().forEach(isRoot ? remotes::addSample : relay::forwardSample);
+    }
     selectFirstRun();
     decideKeys();
+    RunnerState previous = ownState;
+    if (previous != null && previous.differsUrgently(updateState())) {
+      relay.schedulePush();
+    }
   }
 
-  /** Runs after each message, so that a state with a time zero has only just arrived. */
+  /** Time zero of a run that has begun comes from a neighbor, once that has it. */
   private void selectFirstRun() {
-    if (phase != Phase.STARTING) {
-      return;
+    if (phase == Phase.STARTING
+        && listMissingHosts().isEmpty()
+        && remotes.listStates().stream().noneMatch(RunnerProtocol::isAhead)) {
+      enterRun(0, Phase.JOINING);
     }
-    Optional<RunnerState> ahead =
-        remotes.listStates().stream()
-            .filter(state -> state.runIndex() > 0 || state.phase().hasTimeZero())
-            .findFirst();
-    if (ahead.isPresent() || listMissingHosts().isEmpty()) {
-      runIndex = ahead.map(RunnerState::runIndex).orElse(0);
-      originNanos = loop.nanoTime() - ahead.map(RunnerState::elapsedNanos).orElse(0L);
-      phase =
-          ahead.filter(state -> state.phase().hasTimeZero()).isPresent()
-              ? Phase.REJOINING
-              : Phase.JOINING;
-      firstRunIndex.complete(runIndex);
-    }
+  }
+
+  private static boolean isAhead(RunnerState state) {
+    return state.runIndex() > 0 || state.phase().hasTimeZero();
+  }
+
+  private void enterRun(int index, Phase newPhase) {
+    runIndex = index;
+    phase = newPhase;
+    firstRunIndex.complete(index);
   }
 
   private void decideKeys() {
@@ -243,7 +305,7 @@ final class RunnerProtocol {
                 result -> {
                   proposalsByKey.remove(key);
                   decisionsByKey.put(key, result);
-                  scheduleBroadcast();
+                  relay.schedulePush();
                   proposal.result().complete(result);
                 });
       }

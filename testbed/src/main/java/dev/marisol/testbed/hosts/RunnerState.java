@@ -1,59 +1,75 @@
 package dev.marisol.testbed.hosts;
 
-import static dev.marisol.checker.history.RiderHistoryFormat.MAX_TIME_NANOS;
 import static dev.marisol.testbed.hosts.HostLinks.checkRange;
 import static java.util.Objects.requireNonNull;
 
-import dev.marisol.checker.events.Event;
-import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.fault.HostProgress;
 import dev.marisol.testbed.repair.RepairReport;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The only message between the runners of {@code marisol run}.
+ * What the runner of one host tells all others during {@code marisol run}.
  *
  * @param incarnation differs for each start of the command
- * @param sequence rises with each message of one incarnation
- * @param elapsedNanos the time since time zero, in a phase that has one
- * @param emptyDisks whether the sender rejoined without its replicas' data
- * @param proposals the sender's value for each key that it waits for
- * @param decisions the results, as far as the sender has them, of the keys that the receiver waits
- *     for
- * @param samples new samples of the sender's replicas, for host 0 only
+ * @param version rises with each change of the other fields
+ * @param emptyDisks whether the runner rejoined without its replicas' data
+ * @param proposals its value for each key that it waits for
+ * @param decisions the results, as far as it has them, of the keys that other runners wait for
+ * @param failure why the run at {@code runIndex} must end on every host
  */
 record RunnerState(
     int host,
-    long incarnation,
-    long sequence,
+    int incarnation,
+    long version,
     int runIndex,
     Phase phase,
-    long elapsedNanos,
     boolean emptyDisks,
     Map<String, Long> proposals,
     Map<String, Long> decisions,
-    List<Event.NodeSample> samples,
-    RepairReport repairs) {
+    RepairReport repairs,
+    HostProgress progress,
+    @Nullable String failure) {
   RunnerState {
     requireNonNull(phase, "phase");
     requireNonNull(repairs, "repairs");
+    requireNonNull(progress, "progress");
     proposals = Map.copyOf(proposals);
     decisions = Map.copyOf(decisions);
-    samples = List.copyOf(samples);
+    failure = failure == null ? null : HostLinks.sanitizeText(failure);
   }
 
-  /** Throws {@link IllegalArgumentException} unless another of {@code hosts} may have sent this. */
+  /**
+   * Throws {@link IllegalArgumentException} unless another of {@code hosts} may be in this state.
+   */
   void checkBounds(HostList hosts, int runCount) {
     hosts.checkOtherHost(host);
     checkRange("runIndex", runIndex, 0, phase == Phase.FINISHED ? runCount : runCount - 1);
-    if (phase.hasTimeZero()) {
-      checkRange("elapsedNanos", elapsedNanos, -MAX_TIME_NANOS, MAX_TIME_NANOS);
-    }
-    int metricCount = Metric.values().length;
-    for (Event.NodeSample sample : samples) {
-      checkRange("timeNanos", sample.timeNanos(), -MAX_TIME_NANOS, MAX_TIME_NANOS);
-      checkRange("values length", sample.values().length, metricCount, metricCount);
-    }
+  }
+
+  RunnerState withVersion(long newVersion) {
+    return new RunnerState(
+        host,
+        incarnation,
+        newVersion,
+        runIndex,
+        phase,
+        emptyDisks,
+        proposals,
+        decisions,
+        repairs,
+        progress,
+        failure);
+  }
+
+  /** Returns whether a host that waits for an agreement must learn of {@code next} at once. */
+  boolean differsUrgently(RunnerState next) {
+    return phase != next.phase
+        || runIndex != next.runIndex
+        || !Objects.equals(failure, next.failure)
+        || !proposals.equals(next.proposals)
+        || !decisions.keySet().containsAll(next.decisions.keySet());
   }
 
   enum Phase {
@@ -64,7 +80,7 @@ record RunnerState(
     PREPARING,
     /** It starts its nodes for a run that has begun. */
     REJOINING,
-    /** From time zero to the end of the read-back. */
+    /** From time zero to the run's verdict. */
     MEASURING,
     /** It has made every run. */
     FINISHED;

@@ -24,7 +24,17 @@ public record LoadCounts(
     return new LoadCounts(requestCount, 0, 0, 0, 0);
   }
 
-  LoadCounts add(LoadCounts other) {
+  /** Returns the counts since {@code earlier}. */
+  public LoadCounts subtract(LoadCounts earlier) {
+    return new LoadCounts(
+        requestCount - earlier.requestCount,
+        answeredCount - earlier.answeredCount,
+        lostCount - earlier.lostCount,
+        earlyPendingCount - earlier.earlyPendingCount,
+        earlyLostCount - earlier.earlyLostCount);
+  }
+
+  public LoadCounts add(LoadCounts other) {
     return new LoadCounts(
         requestCount + other.requestCount,
         answeredCount + other.answeredCount,

@@ -27,6 +27,11 @@ final class MeasuredPeriod {
   /** Lets every generator learn the end of the period before it comes. */
   private static final Duration STOP_NOTICE = Duration.ofSeconds(2);
 
+  /**
+   * Hosts that keep failing must not prolong a run without end. The checker then finds it short.
+   */
+  private static final Duration MAX_OUTAGE_DELAY = Duration.ofSeconds(60);
+
   private final Scenario scenario;
   private final ControlSet controls;
 
@@ -66,7 +71,9 @@ final class MeasuredPeriod {
     CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
     return triggerEnd
         .thenCompose(time -> finishActions(actionsEnded, time))
-        .thenCompose(time -> waitForOutages(time, 0))
+        .thenCompose(
+            time ->
+                waitForOutages(time, scenario.getMeasuredDuration(time).plus(MAX_OUTAGE_DELAY), 0))
         .thenCompose(
             windowStart -> {
               Duration duration = scenario.getMeasuredDuration(windowStart);
@@ -87,7 +94,8 @@ final class MeasuredPeriod {
   }
 
   /** Completes with the start of the recovery window, which a lost or returning host postpones. */
-  private CompletableFuture<Duration> waitForOutages(Duration windowStart, int attempt) {
+  private CompletableFuture<Duration> waitForOutages(
+      Duration windowStart, Duration latestStart, int attempt) {
     if (context.hosts().equals(HostGroup.SINGLE_HOST)) {
       return CompletableFuture.completedFuture(windowStart);
     }
@@ -95,8 +103,8 @@ final class MeasuredPeriod {
         .thenCompose(due -> context.hosts().agreeOnLastOutage("outage/" + attempt))
         .thenCompose(
             time ->
-                time.compareTo(windowStart) > 0
-                    ? waitForOutages(time, attempt + 1)
+                time.compareTo(windowStart) > 0 && time.compareTo(latestStart) <= 0
+                    ? waitForOutages(time, latestStart, attempt + 1)
                     : CompletableFuture.completedFuture(windowStart));
   }
 

@@ -3,20 +3,28 @@ package dev.marisol.testbed.phase;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.samples.ClusterSamples;
+import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.fault.HostProgress;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
+import java.util.List;
 
-/** Reports the live figures of this host once per second of the measured period. */
+/** Reports the live figures of the whole chain once per second of the measured period. */
 final class ProgressReporter {
   private static final long INTERVAL_NANOS = 1_000_000_000L;
 
   /** Every running node has reported up to this long ago. */
   private static final long SAMPLE_DELAY_NANOS = 550_000_000L;
 
+  /** The figures of a second have then arrived from every other host. */
+  private static final long SHARING_DELAY_NANOS = 500_000_000L;
+
+  private final int shardCount;
   private final RunContext context;
   private final SystemUnderTest system;
   private final ProgressListener listener;
@@ -28,6 +36,7 @@ final class ProgressReporter {
   ProgressReporter(
       Scenario scenario, RunContext context, SystemUnderTest system, ProgressListener listener) {
     this.context = context;
+    shardCount = scenario.service() == null ? scenario.topology().storeShards() : 0;
     this.system = system;
     this.listener = listener;
     samples =
@@ -59,21 +68,47 @@ final class ProgressReporter {
     if (context.loop().nanoTime() > endNanos) {
       return;
     }
+    HostProgress own = measureProgress();
+    List<String> activeFaults = system.listActiveFaults();
+    if (context.hosts().equals(HostGroup.SINGLE_HOST)) {
+      publishProgress(own, activeFaults);
+    } else {
+      context.hosts().shareProgress(own);
+      context.loop().schedule(SHARING_DELAY_NANOS, () -> publishProgress(own, activeFaults));
+    }
+    scheduleReport();
+  }
+
+  private HostProgress measureProgress() {
     long sampledNanos = reportNanos - SAMPLE_DELAY_NANOS;
     Interval sampled = new Interval(Math.max(0, sampledNanos - INTERVAL_NANOS), sampledNanos);
     LoadCounts counts = context.load().getCounts();
-    double answered = (double) (counts.answeredCount() - previousCounts.answeredCount());
-    listener.onProgress(
-        new RunProgress(
-            Duration.ofNanos(reportNanos),
-            (double) (counts.requestCount() - previousCounts.requestCount()),
-            answered / (answered + (double) (counts.lostCount() - previousCounts.lostCount())),
-            samples.getHitRatio(sampled),
-            samples.getUtilization(Tier.STORE, sampled),
-            counts.lostCount(),
-            system.listActiveFaults()));
+    HostProgress progress =
+        new HostProgress(
+            reportNanos / INTERVAL_NANOS,
+            counts,
+            counts.subtract(previousCounts),
+            samples.getReadHitRate(sampled),
+            samples.getRate(Tier.BOOKING, SampledMetric.READ_MISSES, sampled),
+            samples.getRate(Tier.STORE, SampledMetric.BUSY_NANOS, sampled) / INTERVAL_NANOS);
     previousCounts = counts;
     samples.discardBefore(sampled.startNanos());
-    scheduleReport();
+    return progress;
+  }
+
+  private void publishProgress(HostProgress own, List<String> activeFaults) {
+    HostProgress chain =
+        context.hosts().listOtherProgress().stream().reduce(own, HostProgress::add);
+    LoadCounts counts = chain.counts();
+    listener.onProgress(
+        new RunProgress(
+            Duration.ofSeconds(chain.second()),
+            (double) counts.requestCount(),
+            (double) counts.answeredCount()
+                / (double) (counts.answeredCount() + counts.lostCount()),
+            chain.hitCount() / (chain.hitCount() + chain.missCount()),
+            Math.min(1, chain.storeBusySeconds() / shardCount),
+            chain.totals().lostCount(),
+            activeFaults));
   }
 }

@@ -8,6 +8,7 @@ import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
+import dev.marisol.testbed.run.PlannedRun;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -15,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,43 @@ public final class ResultCommands {
       return reportRuns(
           jobs.awaitResult(JobPool.collectAll(runs)), ExitStatus.EXPECTED, outputDirectory, out);
     }
+  }
+
+  /**
+   * Reports runs that have been checked, and writes {@code timeline.csv} into their subdirectories
+   * of {@code outputDirectory}.
+   *
+   * @param commandStatus {@link ExitStatus#INVALID} if the command has further runs to make
+   */
+  public static int publishResults(
+      Map<PlannedRun, RunResult> resultsByRun,
+      int commandStatus,
+      Path outputDirectory,
+      PrintWriter out)
+      throws IOException {
+    for (var entry : resultsByRun.entrySet()) {
+      TimelineFile.writeFile(
+          outputDirectory.resolve(entry.getKey().directoryName()).resolve("timeline.csv"),
+          entry.getValue());
+    }
+    return reportRuns(labelResults(resultsByRun), commandStatus, outputDirectory, out);
+  }
+
+  /** Returns the exit status of runs that have been checked, and reports nothing. */
+  public static int getExitStatus(Map<PlannedRun, RunResult> resultsByRun) {
+    return Assertion.getExitStatus(labelResults(resultsByRun));
+  }
+
+  private static List<LabelledRun> labelResults(Map<PlannedRun, RunResult> resultsByRun) {
+    List<LabelledRun> runs = new ArrayList<>();
+    resultsByRun.forEach(
+        (run, result) ->
+            runs.add(
+                new LabelledRun(
+                    Objects.requireNonNullElse(run.notes().variant(), result.run().controls()),
+                    result,
+                    run.notes())));
+    return runs;
   }
 
   /** Writes the files of a command that has further runs to make, and so has not passed yet. */

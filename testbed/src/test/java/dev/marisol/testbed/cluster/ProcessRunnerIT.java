@@ -92,6 +92,7 @@ class ProcessRunnerIT {
                 session.joinRun();
                 new ProcessRunner(session)
                     .run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
+                session.finishRun();
               }
               return share;
             });

@@ -68,7 +68,7 @@ class RejoinIT {
         .extracting(Fault::getLabel)
         .containsExactlyInAnyOrder("external host-2", "restart host-2");
     assertThat(result.faults()).noneMatch(Fault::damagedDisk);
-    // Host 0 has copies of the lost replica's counts.
+    // The generator host has copies of the lost replica's counts.
     Files.delete(shares.get(2).resolve("events-2.jsonl"));
     assertThat(RunChecker.checkRun(shares).getPromise(Promise.AMPLIFICATION).status())
         .isEqualTo(PromiseStatus.PASS);
@@ -104,8 +104,15 @@ class RejoinIT {
       Thread.sleep(downtime.toMillis());
       MarisolProcess restarted = startHost(output, 2, basePort);
       for (MarisolProcess host : List.of(restarted, first, second)) {
-        assertThat(host.waitForExit()).as(host.readOutput()).isZero();
+        assertThat(host.waitForExit()).as(host.readOutput()).isEqualTo(first.waitForExit());
       }
+      assertThat(first.waitForExit())
+          .isEqualTo(
+              CheckedShares.assertReportEqualsCheck(
+                  output.resolve("0"),
+                  IntStream.range(0, HOST_COUNT)
+                      .mapToObj(index -> output.resolve("" + index))
+                      .toList()));
       assertThat(restarted.readOutput()).contains("rejoining the run");
     }
     return IntStream.range(0, HOST_COUNT).mapToObj(index -> output.resolve(index + "/on")).toList();
