@@ -23,6 +23,11 @@ import dev.marisol.checker.traffic.Traffic;
 import dev.marisol.checker.verdict.GeneratorHealth;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ShedLatencyCheck;
+import dev.marisol.checker.events.RunDescription.Population;
+import dev.marisol.checker.history.JourneyEnd;
+import dev.marisol.checker.history.Sender;
+import dev.marisol.checker.population.Populations;
+import dev.marisol.checker.traffic.RiderTraffic;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -35,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   final SafetyChecks safety;
   final ShedLatencyCheck shedLatency;
-  final Traffic traffic = new Traffic();
+  final Traffic traffic;
   final LossCounts loss = new LossCounts();
   final KeyCounts keys = new KeyCounts();
   final BookingGaps bookingGaps;
@@ -45,6 +50,16 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   final FaultCoverage faultCoverage;
   final @Nullable Arrivals arrivals;
   final List<KindTraffic> kinds;
+  final Populations populations;
+
+  /** All riders: {@link #traffic} and {@link #shards}. */
+  final RiderTraffic all;
+
+  /**
+   * The riders that are not unwelcome, on whom the verdict depends. {@link #kinds} and {@link
+   * #lossTimeline} count only them. Without an unwelcome population, this is {@link #all}.
+   */
+  final RiderTraffic welcome;
 
   /** Why the histories are incomplete. */
   final List<String> problems = new ArrayList<>();
@@ -58,6 +73,13 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
 
   /** The first answer of each request that still has an open attempt. */
   private final Long2ObjectOpenHashMap<Attempt> earlyAnswers = new Long2ObjectOpenHashMap<>();
+
+  private final boolean hasUnwelcomeRiders;
+
+  /** The sender of the next attempt and its population; null in a run without populations. */
+  private @Nullable Sender sender;
+
+  private @Nullable Population population;
 
   /** Creates an analysis that checks {@code shed_latency} from {@code shedLatencyFromNanos} on. */
   HistoryAnalysis(
@@ -75,7 +97,12 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     safety = new SafetyChecks(events.run());
     safetyPasses = new SafetyPasses(events.run(), maxBookingCount);
     shedLatency = new ShedLatencyCheck(events, shedLatencyFromNanos);
-    shards = new ShardTraffic(shardCount);
+    hasUnwelcomeRiders = events.run().hasUnwelcomeRiders();
+    all = new RiderTraffic(shardCount);
+    welcome = hasUnwelcomeRiders ? new RiderTraffic(shardCount) : all;
+    traffic = all.total();
+    shards = all.shards();
+    populations = new Populations(events.run());
     faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
     bookingGaps = new BookingGaps(shardCount);
     kinds = events.run().requestKinds().stream().map(KindTraffic::new).toList();
@@ -95,6 +122,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
               .formatted(file, startedCount, finishedCount, scheduledCount));
     } else if (!earlyAnswers.isEmpty()) {
       problems.add(file + " has answers after the last attempt of their request");
+    } else if (populations.countOpenJourneys() > 0) {
+      problems.add(file + " has " + populations.countOpenJourneys() + " journeys without an end");
     }
   }
 
@@ -114,10 +143,13 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   public void mergeSummary(SummaryMerger merger) {
     safety.mergeSummary(merger);
     shedLatency.mergeSummary(merger);
-    traffic.mergeSummary(merger);
+    all.mergeSummary(merger);
+    if (hasUnwelcomeRiders) {
+      welcome.mergeSummary(merger);
+    }
+    populations.mergeSummary(merger);
     loss.mergeSummary(merger);
     keys.mergeSummary(merger);
-    shards.mergeSummary(merger);
     lossTimeline.mergeSummary(merger);
     faultCoverage.mergeSummary(merger);
     bookingGaps.mergeSummary(merger);
@@ -130,7 +162,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
-  public void onRead(Attempt attempt, long ageMillis, IntList changedSeats) {
+  public void onRead(Attempt attempt, long ageMillis, IntList changedSeats) throws HistoryFormatException {
     safetyPasses.onRead(attempt, ageMillis, changedSeats);
     traffic.addReadAge(attempt, ageMillis);
     addAttempt(attempt, false);
@@ -142,13 +174,13 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
-  public void onFailedRead(Attempt attempt) {
+  public void onFailedRead(Attempt attempt) throws HistoryFormatException {
     safetyPasses.onFailedRead(attempt);
     addAttempt(attempt, false);
   }
 
   @Override
-  public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) {
+  public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) throws HistoryFormatException {
     safetyPasses.onBooking(attempt, rider, requestedSeat, bookedSeat);
     bookingGaps.addBooking(attempt);
     addAttempt(attempt, true);
@@ -161,8 +193,10 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       throw new HistoryFormatException("kind must be below " + kinds.size() + ", got " + kindIndex);
     }
     KindTraffic kind = kinds.get(kindIndex);
-    kind.addAttempt(response.getLabel(attempt.outcome()));
-    if (attempt.last()) {
+    if (isWelcome()) {
+      kind.addAttempt(response.getLabel(attempt.outcome()));
+    }
+    if (attempt.last() && isWelcome()) {
       Attempt deciding = earlyAnswers.getOrDefault(attempt.requestId(), attempt);
       kind.addRequest(deciding, isAnswerInTime(deciding), response);
     }
@@ -172,6 +206,25 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   @Override
   public void onReadBack(ReadBack readBack) throws HistoryFormatException {
     safetyPasses.onReadBack(readBack);
+    populations.addReadBack(readBack);
+  }
+
+  @Override
+  public void onSender(Sender next) throws HistoryFormatException {
+    population = populations.resolveSender(next);
+    sender = next;
+  }
+
+  @Override
+  public void onJourneyStart(long journeyId, int populationIndex, long startNanos)
+      throws HistoryFormatException {
+    populations.startJourney(journeyId, populationIndex, startNanos);
+  }
+
+  @Override
+  public void onJourneyEnd(long journeyId, long endNanos, JourneyEnd reason)
+      throws HistoryFormatException {
+    populations.endJourney(journeyId, endNanos, reason);
   }
 
   @Override
@@ -179,17 +232,27 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     traffic.addAdvertisedCapacity(timeNanos, requestsPerSecond);
   }
 
-  private void addAttempt(Attempt attempt, boolean booking) {
+  private void addAttempt(Attempt attempt, boolean booking) throws HistoryFormatException {
+    if (sender == null && !populations.getAll().isEmpty()) {
+      throw new HistoryFormatException("request " + attempt.requestId() + " has no population");
+    }
     Attempt earlyAnswer = earlyAnswers.isEmpty() ? null : earlyAnswers.get(attempt.requestId());
     traffic.addAttempt(attempt);
     generators.addAttempt(attempt);
     faultCoverage.addAttempt(attempt, booking);
-    shedLatency.addAttempt(attempt, booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
-    if (attempt.attemptIndex() == 0 && earlyAnswer == null && !attempt.outcome().isAnswer()) {
+    shedLatency.addAttempt(attempt, sender == null ? 0 : sender.population(), booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
+    if (attempt.attemptIndex() == 0 && earlyAnswer == null && !attempt.outcome().isAnswer() && isWelcome()) {
       lossTimeline.addFailure(attempt, booking);
     }
     if (attempt.attemptIndex() == 0 && arrivals != null) {
-      arrivals.addRequest(attempt, booking);
+      if (sender == null || populations.isOpenLoop(sender, attempt)) {
+        arrivals.addRequest(attempt, booking);
+      } else {
+        arrivals.addDependentRequest(attempt, booking);
+      }
+    }
+    if (sender != null) {
+      populations.addAttempt(sender, attempt, booking, earlyAnswer != null);
     }
     if (attempt.last()) {
       addRequest(
@@ -199,22 +262,34 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
       earlyAnswers.put(attempt.requestId(), attempt);
     }
+    sender = null;
   }
 
   /** Counts a request by {@code deciding}: its first answer, or else its {@code last} attempt. */
   private void addRequest(Attempt deciding, Attempt last, boolean booking) {
     boolean answered = isAnswerInTime(deciding);
-    traffic.addRequest(deciding, booking, answered);
-    shards.addRequest(deciding, booking, answered);
+    all.addRequest(deciding, booking, answered);
+    if (hasUnwelcomeRiders && isWelcome()) {
+      welcome.addRequest(deciding, booking, answered);
+    }
+    if (sender != null) {
+      populations.addRequest(sender, deciding, booking, answered);
+    }
     keys.addRequest(deciding, answered);
     if (!answered) {
       loss.addLoss(deciding, last, booking);
+    }
+    if (!answered && isWelcome()) {
       lossTimeline.addLoss(deciding);
     }
   }
 
+  private boolean isWelcome() {
+    return population == null || !population.unwelcome();
+  }
+
   private boolean isAnswerInTime(Attempt attempt) {
     return attempt.outcome().isAnswer()
-        && attempt.endNanos() - attempt.arrivalNanos() <= riderTimeoutNanos;
+        && attempt.endNanos() - attempt.arrivalNanos() <= (population == null ? riderTimeoutNanos : population.timeoutNanos());
   }
 }

@@ -18,6 +18,7 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.checker.summary.SummarySource;
 import dev.marisol.checker.verdict.AmplificationCheck;
 import dev.marisol.checker.verdict.CpuMarginCheck;
+import dev.marisol.checker.verdict.PopulationCheck;
 import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ServiceCheck;
@@ -103,13 +104,15 @@ public final class RunChecker {
       invalidReasons.addAll(UnverifiedLogCheck.findProblems(events, history.traffic));
     }
     invalidReasons.addAll(history.generators.findProblems());
-    invalidReasons.addAll(ValidityCheck.findProblems(events, history.traffic));
+    invalidReasons.addAll(ValidityCheck.findProblems(events, history.welcome.total()));
     ServiceCheck service = new ServiceCheck(events, history.kinds);
+    PopulationCheck populations = new PopulationCheck(events, history.populations.getAll());
     if (invalidReasons.isEmpty()) {
       invalidReasons.addAll(service.findProblems());
+      invalidReasons.addAll(populations.findProblems());
     }
     RecoveryCheck recovery =
-        new RecoveryCheck(events, history.traffic, history.shards, history.kinds);
+        new RecoveryCheck(events, history.traffic, history.welcome, history.kinds, history.populations.getAll());
     if (invalidReasons.isEmpty()) {
       invalidReasons.addAll(service.findRejectedCredentials(recovery));
       invalidReasons.addAll(recovery.findProblems());
@@ -136,7 +139,7 @@ public final class RunChecker {
 
     long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
     AmplificationCheck amplification =
-        new AmplificationCheck(events, history.traffic, promiseStartNanos);
+        new AmplificationCheck(events, history.traffic, history.populations.getAll(), promiseStartNanos);
     Map<Promise, PromiseResult> promises =
         new EnumMap<>(
             history.safety.createResults(
@@ -204,13 +207,14 @@ public final class RunChecker {
         history.safety.createFigures(),
         figures.measureChain(timeline),
         service.createResult(recovery, valid),
+        populations.createResults(recovery, valid),
         timeline);
   }
 
   private static Explanation explainRun(
       Verdict verdict, RunEvents events, HistoryAnalysis history) {
     Explainer explainer =
-        new Explainer(events, history.traffic, history.shards, history.keys, history.lossTimeline);
+        new Explainer(events, history.all, history.welcome.total(), history.keys, history.lossTimeline);
     return switch (verdict) {
       case RECOVERED -> explainer.explainLosses();
       case COLLAPSED, DEGRADED -> explainer.explainFailure();

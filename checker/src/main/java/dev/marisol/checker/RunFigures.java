@@ -49,6 +49,10 @@ final class RunFigures {
   private Figures measureInterval(Interval riderInterval, Interval nodeInterval) {
     Figures figures = nodeFigures.measureInterval(nodeInterval);
     history.traffic.addFigures(figures, riderInterval);
+    if (events.run().hasUnwelcomeRiders()) {
+      history.welcome.total().addGoodputAndLatency(figures, riderInterval);
+    }
+    history.populations.addFigures(figures, riderInterval);
     double requestRate = figures.get(Figure.REQUEST_RATE);
     figures.put(Figure.CPU_US_PER_REQUEST, 1e6 * figures.get(Figure.CPU_CORES) / requestRate);
     figures.put(

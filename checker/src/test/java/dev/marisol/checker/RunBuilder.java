@@ -15,6 +15,7 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.checker.history.Sender;
 import dev.marisol.checker.result.RunResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +79,9 @@ final class RunBuilder {
   long riderTimeoutMillis = 1000;
   RunDescription.ScheduledTrigger scheduledTrigger;
 
+  /** The first population sends the background traffic. */
+  List<RunDescription.Population> populations = List.of();
+
   private record Write(long endNanos, Consumer<RiderHistoryWriter> action) {}
 
   private final Path directory;
@@ -98,10 +102,16 @@ final class RunBuilder {
     private int endedCount;
     private int gateway;
     private int requestedSeat = NO_SEAT;
+    private Sender sender = populations.isEmpty() ? null : new Sender(0);
 
     private Request(long arrivalMillis, int train) {
       this.arrivalMillis = arrivalMillis;
       this.train = train;
+    }
+
+    Request setSender(Sender next) {
+      sender = next;
+      return this;
     }
 
     Request setGateway(int index) {
@@ -153,6 +163,10 @@ final class RunBuilder {
         BiConsumer<RiderHistoryWriter, Attempt> action) {
       int index = attemptCount++;
       int attemptGateway = gateway;
+      Sender attemptSender = sender;
+      if (attemptSender != null) {
+        addWrite(endMillis, writer -> writer.writeSender(attemptSender));
+      }
       writes.add(
           new Write(
               endMillis * MILLISECOND,
@@ -180,6 +194,10 @@ final class RunBuilder {
 
   Request addRequest(long arrivalMillis) {
     return new Request(arrivalMillis, 0);
+  }
+
+  Request addRequest(long arrivalMillis, int train) {
+    return new Request(arrivalMillis, train);
   }
 
   /** Adds a read that takes 10 ms and is accepted. */
@@ -218,6 +236,11 @@ final class RunBuilder {
   /** Adds records that follow all attempts. */
   void addWrite(Consumer<RiderHistoryWriter> action) {
     writes.add(new Write(Long.MAX_VALUE, action));
+  }
+
+  /** Adds records that follow the attempts which have been added and end by {@code timeMillis}. */
+  void addWrite(long timeMillis, Consumer<RiderHistoryWriter> action) {
+    writes.add(new Write(timeMillis * MILLISECOND, action));
   }
 
   void addEvent(Event event) {
@@ -279,7 +302,7 @@ final class RunBuilder {
             new TierSettings(Tier.STORE, 1000, 5 * MILLISECOND, 250 * MILLISECOND)),
         metricNames,
         List.of(),
-        List.of());
+        populations);
   }
 
   RunResult checkRun() {

@@ -29,6 +29,9 @@ public final class Arrivals {
     final LongArrayList bookings = new LongArrayList();
     final LongArrayList strandedBookings = new LongArrayList();
 
+    /** Bookings that are no demand, and may still sell the train out. */
+    final LongArrayList dependentBookings = new LongArrayList();
+
     /** Reads of an uncached key whose own query could not be answered in time. */
     final LongArrayList blockedReads = new LongArrayList();
 
@@ -80,15 +83,13 @@ public final class Arrivals {
     long arrivalNanos = first.arrivalNanos();
     long key = chain.getKey(first);
     KeyArrivals keyArrivals = null;
-    // One list of flushes serves each key, so that no read is counted twice.
-    Refills keyRefills = chain.isUncommon(key) && !refills.hasFlushes() ? uncommonRefills : refills;
+    Refills keyRefills = selectRefills(key);
     if (keyRefills.hasFlushes() && !chain.isUncached(key)) {
       keyRefills.addRequest(
           key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
     }
     if (booking || chain.isUncached(key)) {
-      keyArrivals = arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
-      keyArrivals.firstRequestNanos = Math.min(keyArrivals.firstRequestNanos, arrivalNanos);
+      keyArrivals = addKeyArrival(key, first);
       if (booking) {
         (isStranded(first) ? keyArrivals.strandedBookings : keyArrivals.bookings).add(arrivalNanos);
         return;
@@ -109,6 +110,35 @@ public final class Arrivals {
         keyArrivals.firstOpenReadNanos = Math.min(keyArrivals.firstOpenReadNanos, arrivalNanos);
       }
     }
+  }
+
+  /**
+   * Records a request that was sent because of an earlier reply, such as a later step of a journey.
+   * Other controls need not receive it, so it is no demand. It can still load its key into a cache
+   * or take a seat, which spares other requests the store.
+   */
+  public void addDependentRequest(Attempt first, boolean booking) {
+    long key = chain.getKey(first);
+    if (!chain.isUncached(key)) {
+      selectRefills(key).addRequest(key, first, /* isAnswerableRead= */ false);
+    }
+    if (booking) {
+      addKeyArrival(key, first).dependentBookings.add(first.arrivalNanos());
+    } else if (chain.isUncached(key)) {
+      addKeyArrival(key, first);
+    }
+  }
+
+  /** One list of flushes serves each key, so that no read is counted twice. */
+  private Refills selectRefills(long key) {
+    return chain.isUncommon(key) && !refills.hasFlushes() ? uncommonRefills : refills;
+  }
+
+  private KeyArrivals addKeyArrival(long key, Attempt first) {
+    KeyArrivals keyArrivals =
+        arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
+    keyArrivals.firstRequestNanos = Math.min(keyArrivals.firstRequestNanos, first.arrivalNanos());
+    return keyArrivals;
   }
 
   private boolean isAnswerableRead(Attempt first) {
@@ -200,6 +230,7 @@ public final class Arrivals {
     unreachableBookings += key.strandedBookings.size();
     LongArrayList all = key.strandedBookings;
     all.addAll(key.bookings);
+    all.addAll(key.dependentBookings);
     all.unstableSort(null);
     int seatCount = chain.run.seatCount();
     long firstConflictNanos = all.size() > seatCount ? all.getLong(seatCount) : NONE;

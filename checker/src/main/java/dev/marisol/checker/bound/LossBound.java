@@ -43,7 +43,13 @@ public final class LossBound {
 
   private LossBound(RunEvents events, ChainModel model) {
     this.model = model;
-    run = events.run();
+    // With populations, the riders that are easiest to serve stand for all, so the bound holds.
+    run =
+        events.run().populations().stream()
+            .map(RunDescription.Population::timeoutNanos)
+            .max(Long::compare)
+            .map(timeoutNanos -> events.run().withRiders(timeoutNanos, true))
+            .orElse(events.run());
     bins = TimeBins.covering(events.endNanos() + run.riderTimeoutNanos());
     faults =
         new FaultTimeline(

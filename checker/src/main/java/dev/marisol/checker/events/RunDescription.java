@@ -82,6 +82,21 @@ public record RunDescription(
     return nodes.stream().allMatch(node -> node.tier() == Tier.GATEWAY);
   }
 
+  /** Returns whether a population that is not unwelcome has a journey. */
+  public boolean hasJourneys() {
+    return populations.stream()
+        .anyMatch(population -> population.hasJourney() && !population.unwelcome());
+  }
+
+  public boolean hasUnwelcomeRiders() {
+    return populations.stream().anyMatch(Population::unwelcome);
+  }
+
+  /** Returns this description as it would be if all riders had the given settings. */
+  public RunDescription withRiders(long timeoutNanos, boolean cooperative) {
+    return new RunDescription(scenario, controls, finalControls, seed, scale, simulated, expectedVerdict, limits, scheduledTrigger, hostCount, generatorCount, faultCount, actionCount, seatCount, timeoutNanos, cooperative, maxStalenessNanos, recoveryWindowNanos, finalQueryRatio, nodes, tiers, metricNames, requestKinds, populations);
+  }
+
   /** Returns the number of nodes at the start. */
   public int countInitialNodes() {
     return (int) nodes.stream().filter(node -> !node.spare()).count();
@@ -161,13 +176,25 @@ public record RunDescription(
    *
    * @param unwelcome whether its losses affect neither the verdict nor a limit
    * @param timeoutNanos the time within which its requests must be answered
+   * @param cooperative as {@link RunDescription#cooperativeRiders}, for this population
+   * @param retryCount the attempts that a request may make after its first
    * @param steps those of its journey; empty if it sends single requests
    */
-  public record Population(String name, boolean unwelcome, long timeoutNanos, List<Step> steps) {
+  public record Population(String name, boolean unwelcome, long timeoutNanos, boolean cooperative, int retryCount, List<Step> steps) {
     public Population {
       steps = List.copyOf(steps);
       requireNonNull(name, "name");
       checkRange("timeoutNanos", timeoutNanos, 1, RiderHistoryFormat.MAX_TIME_NANOS);
+      checkRange("requests of a journey", steps.stream().mapToLong(Step::repeatCount).sum(), 0, Integer.MAX_VALUE);
+    }
+
+    public boolean hasJourney() {
+      return !steps.isEmpty();
+    }
+
+    /** Returns the number of requests that one start causes in a healthy run. */
+    public int countRequestsPerStart() {
+      return Math.max(1, steps.stream().mapToInt(Step::repeatCount).sum());
     }
   }
 

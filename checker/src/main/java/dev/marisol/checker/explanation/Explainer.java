@@ -10,6 +10,7 @@ import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.traffic.KeyCounts;
 import dev.marisol.checker.traffic.LossTimeline;
+import dev.marisol.checker.traffic.RiderTraffic;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import dev.marisol.checker.verdict.RunEvents;
@@ -40,18 +41,21 @@ public final class Explainer {
 
   private final RunEvents events;
   private final Traffic traffic;
+  private final Traffic welcome;
   private final ShardTraffic shards;
   private final List<Resource> resources;
   private final LossEpisodes episodes;
   private final RefillTime refillTime;
 
+  /** Explains the losses of the {@code welcome} riders by the load of {@code all}. */
   public Explainer(
-      RunEvents events, Traffic traffic, ShardTraffic shards, KeyCounts keys, LossTimeline losses) {
+      RunEvents events, RiderTraffic all, Traffic welcome, KeyCounts keys, LossTimeline losses) {
     this.events = events;
-    this.traffic = traffic;
-    this.shards = shards;
+    this.welcome = welcome;
+    traffic = all.total();
+    shards = all.shards();
     resources = Resource.listResources(events);
-    episodes = new LossEpisodes(events, traffic, losses, resources);
+    episodes = new LossEpisodes(events, welcome, traffic.getRequests().requests(), losses, resources);
     refillTime = new RefillTime(events, traffic, shards, keys);
   }
 
@@ -74,7 +78,7 @@ public final class Explainer {
     }
     Explanation.Overload overload = measureOverload(bottlenecks, last);
     List<Explanation.Step> steps =
-        new ArrayList<>(new OverloadOnset(events, traffic, resources).findSteps());
+        new ArrayList<>(new OverloadOnset(events, welcome, resources).findSteps());
     bottlenecks.stream()
         .filter(resource -> resource.isOutOfCpu(last))
         .forEach(resource -> steps.add(describeCpu(resource, last)));
@@ -258,7 +262,7 @@ public final class Explainer {
     return createStep(
         events.endNanos(),
         "Goodput was %.1f%%, and %.0f%% of the attempts were retries. %s",
-        100 * traffic.getRequests().getGoodput(last),
+        100 * welcome.getRequests().getGoodput(last),
         100 * resendShare,
         events.run().isExternalService()
             ? "The record does not show the service's resources."

@@ -26,9 +26,14 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** Says where and why requests were lost, for the periods that lost most. */
+/**
+ * Says where and why requests were lost, for the periods that lost most.
+ *
+ * @param traffic that of the welcome riders
+ * @param requests those of all riders
+ */
 record LossEpisodes(
-    RunEvents events, Traffic traffic, LossTimeline losses, List<Resource> resources) {
+    RunEvents events, Traffic traffic, BinnedCounter requests, LossTimeline losses, List<Resource> resources) {
   private static final int MAX_EPISODE_COUNT = 3;
 
   /** Losses that are closer together than this belong to one episode. */
@@ -190,7 +195,6 @@ record LossEpisodes(
     List<String> findings = new ArrayList<>();
     Interval before = events.getPreTriggerPeriod().trimLastSample();
     ClusterSamples samples = events.samples();
-    BinnedCounter requests = traffic.getRequests().requests();
     if (requests.sumInterval(episode) >= MIN_RATE_COUNT) {
       double growth = requests.getRate(episode) / requests.getRate(before);
       if (growth > NOTABLE_FACTOR) {

@@ -9,14 +9,14 @@ public interface RiderHistoryVisitor {
    *
    * @param changedSeats the seats that differ from the key's previous bitmap; reused after the call
    */
-  void onRead(Attempt attempt, long ageMillis, IntList changedSeats);
+  void onRead(Attempt attempt, long ageMillis, IntList changedSeats) throws HistoryFormatException;
 
   /** Receives a read from after the run; the parameters are those of {@link #onRead}. */
   void onFinalRead(Attempt attempt, long ageMillis, IntList changedSeats);
 
-  void onFailedRead(Attempt attempt);
+  void onFailedRead(Attempt attempt) throws HistoryFormatException;
 
-  void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat);
+  void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) throws HistoryFormatException;
 
   /** Receives an attempt on a user's service; {@code kindIndex} is not validated. */
   void onServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response)

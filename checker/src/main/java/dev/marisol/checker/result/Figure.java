@@ -72,5 +72,11 @@ public enum Figure {
   /** The nodes of a tier that are present. Only for a tier that is scaled or drained. */
   GATEWAY_NODE_COUNT,
   BOOKING_NODE_COUNT,
-  CACHE_NODE_COUNT
+  CACHE_NODE_COUNT,
+  /** The share of the journeys that were not lost, by their start. */
+  JOURNEY_GOODPUT,
+  /** Journeys that finished or found their train sold out, by their end. */
+  COMPLETED_JOURNEY_RATE,
+  /** The goodput of the unwelcome populations, which every other goodput and latency leaves out. */
+  UNWELCOME_GOODPUT
 }

@@ -7,6 +7,7 @@ import dev.marisol.checker.events.RunDescription;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param collapsedShards the shards that lost most reads or bookings after the recovery window
  * @param warnings what may make the run test less than its scenario intends
  * @param minLoss null for a user's service, an incomplete record, or a run from before 0.3.0
+ * @param populations empty if the scenario names none
  * @param timeline the figures of each whole second of the measured period
  */
 public record RunResult(
@@ -43,6 +45,7 @@ public record RunResult(
     Safety safety,
     Chain chain,
     ServiceResult service,
+    List<PopulationResult> populations,
     List<Figures> timeline) {
 
   public PromiseResult getPromise(Promise promise) {
@@ -64,6 +67,44 @@ public record RunResult(
         .filter(value -> !Double.isNaN(value))
         .max()
         .orElse(Double.NaN);
+  }
+
+  /** Returns the lost requests of all riders that are not unwelcome. */
+  public long countWelcomeLostRequests() {
+    return loss.lostRequests() - sumPopulations(true, PopulationResult::lostRequests);
+  }
+
+  /** Returns the same for bookings. */
+  public long countWelcomeLostBookings() {
+    return loss.lostBookings() - sumPopulations(true, PopulationResult::lostBookings);
+  }
+
+  public long countWelcomeRequests() {
+    return loss.requestCount() - sumPopulations(true, PopulationResult::requestCount);
+  }
+
+  /** Returns the journeys of the populations that are not unwelcome. */
+  public long countJourneys() {
+    return sumPopulations(false, PopulationResult::journeyCount);
+  }
+
+  /** Returns those of {@link #countJourneys} that were lost. */
+  public long countLostJourneys() {
+    return sumPopulations(false, PopulationResult::lostJourneys);
+  }
+
+  private long sumPopulations(boolean unwelcome, ToLongFunction<PopulationResult> figure) {
+    return populations.stream()
+        .filter(population -> population.unwelcome() == unwelcome)
+        .mapToLong(figure)
+        .sum();
+  }
+
+  /** Returns the seats that bookings hold, or null for a user's service or an incomplete record. */
+  public @Nullable Long countSeatsSold() {
+    return run.isExternalService() || !loss.complete()
+        ? null
+        : safety.acknowledgedBookings() + safety.unknownSaved();
   }
 
   public boolean violatesSafety() {

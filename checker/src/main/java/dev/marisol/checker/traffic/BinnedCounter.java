@@ -18,12 +18,16 @@ public final class BinnedCounter {
     return (int) (timeNanos / BIN_NANOS);
   }
 
-  void increment(long timeNanos) {
+  public void increment(long timeNanos) {
+    add(timeNanos, 1);
+  }
+
+  public void add(long timeNanos, int count) {
     int bin = toBin(timeNanos);
     if (bin >= counts.length) {
       counts = IntArrays.grow(counts, bin + 1);
     }
-    counts[bin]++;
+    counts[bin] += count;
   }
 
   public void mergeSummary(SummaryMerger merger) {

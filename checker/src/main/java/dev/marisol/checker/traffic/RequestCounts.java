@@ -6,7 +6,7 @@ import dev.marisol.checker.summary.SummaryMerger;
 /** The requests of one class, and those of them that were answered in time, by arrival time. */
 public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
 
-  RequestCounts() {
+  public RequestCounts() {
     this(new BinnedCounter(), new BinnedCounter());
   }
 
@@ -19,12 +19,16 @@ public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
     return requests.sumInterval(interval) - answered.sumInterval(interval);
   }
 
+  public long countAllLost() {
+    return requests.sumAll() - answered.sumAll();
+  }
+
   /** Returns the lost requests per second. */
   public double getLostRate(Interval interval) {
     return requests.getRate(interval) - answered.getRate(interval);
   }
 
-  void addRequest(long arrivalNanos, boolean isAnswered) {
+  public void addRequest(long arrivalNanos, boolean isAnswered) {
     requests.increment(arrivalNanos);
     if (isAnswered) {
       answered.increment(arrivalNanos);

@@ -103,27 +103,31 @@ public final class Traffic {
 
   /** Adds the riders' figures of {@code interval} to {@code figures}. */
   public void addFigures(Figures figures, Interval interval) {
-
-    double requestCount = (double) all.requests().sumInterval(interval);
-    long answeredCount = all.answered().sumInterval(interval);
+    addGoodputAndLatency(figures, interval);
     figures.put(Figure.REQUEST_RATE, all.requests().getRate(interval));
-    figures.put(Figure.GOODPUT, all.getGoodput(interval));
-    figures.put(Figure.READ_GOODPUT, reads.getGoodput(interval));
-    figures.put(Figure.BOOKING_GOODPUT, bookings.getGoodput(interval));
-    figures.put(
-        Figure.GOODPUT_WITH_LATE_ANSWERS,
-        (answeredCount + lateAnswers.sumInterval(interval)) / requestCount);
     figures.put(Figure.LOST_RATE, all.getLostRate(interval));
     figures.put(Figure.ATTEMPT_RATE, attempts.getRate(interval));
     figures.put(Figure.SHED_RATE, shedReplies.getRate(interval));
-    figures.putPercentile(Figure.P50_LATENCY_MS, latencies.getPercentileMillis(50, interval));
-    figures.put(Figure.ANSWER_P99_LATENCY_MS, latencies.getAnswerPercentileMillis(99, interval));
-    figures.putPercentile(Figure.P99_LATENCY_MS, latencies.getPercentileMillis(99, interval));
     figures.put(
         Figure.CACHE_HIT_P99_LATENCY_MS, cacheHitLatencies.getPercentileMillis(99, interval));
     advertisedCapacityByTime.subMap(interval.startNanos(), interval.endNanos()).values().stream()
         .mapToLong(Long::longValue)
         .average()
         .ifPresent(mean -> figures.put(Figure.ADVERTISED_CAPACITY, Math.rint(mean)));
+  }
+
+  /** Adds those figures of {@code interval} that say how well the requests were served. */
+  public void addGoodputAndLatency(Figures figures, Interval interval) {
+    double requestCount = (double) all.requests().sumInterval(interval);
+    long answeredCount = all.answered().sumInterval(interval);
+    figures.put(Figure.GOODPUT, all.getGoodput(interval));
+    figures.put(Figure.READ_GOODPUT, reads.getGoodput(interval));
+    figures.put(Figure.BOOKING_GOODPUT, bookings.getGoodput(interval));
+    figures.put(
+        Figure.GOODPUT_WITH_LATE_ANSWERS,
+        (answeredCount + lateAnswers.sumInterval(interval)) / requestCount);
+    figures.putPercentile(Figure.P50_LATENCY_MS, latencies.getPercentileMillis(50, interval));
+    figures.put(Figure.ANSWER_P99_LATENCY_MS, latencies.getAnswerPercentileMillis(99, interval));
+    figures.putPercentile(Figure.P99_LATENCY_MS, latencies.getPercentileMillis(99, interval));
   }
 }

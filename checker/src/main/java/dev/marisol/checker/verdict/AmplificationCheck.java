@@ -12,6 +12,7 @@ import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.samples.Series;
 import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.Traffic;
+import dev.marisol.checker.population.PopulationTraffic;
 import java.util.List;
 import java.util.Locale;
 
@@ -25,6 +26,10 @@ public final class AmplificationCheck {
 
   private final RunEvents events;
   private final Traffic traffic;
+
+  /** The traffic of the riders whose retries count as requests. */
+  private final List<Traffic> uncooperativeTraffic;
+
   private final long fromNanos;
   private final Findings findings = new Findings();
   private double perRequest;
@@ -41,7 +46,7 @@ public final class AmplificationCheck {
   private String cause = "";
 
   /** Measures all windows, and applies the bound to those from {@code fromNanos} on. */
-  public AmplificationCheck(RunEvents events, Traffic traffic, long fromNanos) {
+  public AmplificationCheck(RunEvents events, Traffic traffic, List<PopulationTraffic> populations, long fromNanos) {
     this.fromNanos =
         Math.min(
             fromNanos,
@@ -50,6 +55,15 @@ public final class AmplificationCheck {
                 * BinnedCounter.BIN_NANOS);
     this.events = events;
     this.traffic = traffic;
+    if (populations.isEmpty()) {
+      uncooperativeTraffic = events.run().cooperativeRiders() ? List.of() : List.of(traffic);
+    } else {
+      uncooperativeTraffic =
+          populations.stream()
+              .filter(population -> !population.getPopulation().cooperative())
+              .map(PopulationTraffic::getTraffic)
+              .toList();
+    }
     if (events.endNanos() < WINDOW_NANOS) {
       findings.markUndecided("The measured period is shorter than one 10 s window.");
     }
@@ -101,7 +115,9 @@ public final class AmplificationCheck {
     if (window.startNanos() < fromNanos) {
       return;
     }
-    long countedRequests = events.run().cooperativeRiders() ? requestCount : attemptCount;
+    long countedRequests = requestCount + uncooperativeTraffic.stream().mapToLong(riders ->
+          riders.getAttempts().sumInterval(window)
+              - riders.getRequests().requests().sumInterval(window)).sum();
     double ratio = queryCount / Math.max(1, countedRequests);
     checkedRatio = Math.max(checkedRatio, ratio);
     if (Math.rint(queryCount) > BOUND * countedRequests) {
@@ -166,7 +182,7 @@ public final class AmplificationCheck {
 
   public PromiseResult createResult() {
     String retries =
-        events.run().cooperativeRiders()
+        uncooperativeTraffic.isEmpty()
             ? ""
             : String.format(Locale.ROOT, " or retry (%.2f per original request)", perRequest);
     return findings.createResult(

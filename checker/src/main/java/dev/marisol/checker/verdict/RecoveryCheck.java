@@ -16,6 +16,9 @@ import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
+import dev.marisol.checker.population.PopulationTraffic;
+import dev.marisol.checker.traffic.RiderTraffic;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -40,8 +43,13 @@ public final class RecoveryCheck {
   public static final int MIN_KIND_REQUEST_COUNT = 5;
 
   private final RunEvents events;
+  private final OfferedLoad offered;
+
+  // These three leave out the unwelcome populations.
   private final Traffic traffic;
   private final List<KindTraffic> kinds;
+  private final List<PopulationTraffic> populations;
+
   private final RecoveryTime recoveryTime;
   private final List<Integer> collapsedShards;
 
@@ -50,12 +58,16 @@ public final class RecoveryCheck {
    */
   private final OptionalLong recoveryNanos;
 
+  /** Judges the {@code welcome} riders, under the load of {@code all}. */
   public RecoveryCheck(
-      RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds) {
+      RunEvents events, Traffic all, RiderTraffic welcome, List<KindTraffic> kinds, List<PopulationTraffic> allPopulations) {
     this.events = events;
-    this.traffic = traffic;
     this.kinds = kinds;
-    recoveryTime = new RecoveryTime(events, traffic, shards, kinds);
+    offered = new OfferedLoad(all, allPopulations);
+    traffic = welcome.total();
+    populations = allPopulations.stream().filter(each -> !each.getPopulation().unwelcome()).toList();
+    ShardTraffic shards = welcome.shards();
+    recoveryTime = new RecoveryTime(events, traffic, shards, kinds, populations);
     Interval afterWindow = events.getPeriodAfterRecoveryWindow();
     Interval last =
         new Interval(
@@ -81,7 +93,10 @@ public final class RecoveryCheck {
   }
 
   public Verdict getVerdict() {
-    return recoveryNanos.isPresent() ? Verdict.RECOVERED : classifyFailure(traffic);
+    if (recoveryNanos.isPresent()) {
+      return Verdict.RECOVERED;
+    }
+    return populations.isEmpty() ? classifyFailure(traffic) : classifyFailure(populations);
   }
 
   /** Returns a clause for each reason why the evidence does not support {@code recovered}. */
@@ -99,7 +114,43 @@ public final class RecoveryCheck {
       findProblem("requests '" + kind.kind().name() + "'", kind.traffic().getRequests())
           .ifPresent(problems::add);
     }
+    populations.forEach(population -> findProblem(population).ifPresent(problems::add));
     return problems;
+  }
+
+  /**
+   * A population that appears only with the trigger has no level to return to. Journeys that are
+   * all still in progress show nothing about their last steps.
+   */
+  private Optional<String> findProblem(PopulationTraffic population) {
+    RequestCounts requests = population.getTraffic().getRequests();
+    if (requests.requests().sumInterval(new Interval(0, events.getTrigger().startNanos())) == 0) {
+      return Optional.empty();
+    }
+    String name = "'" + population.getPopulation().name() + "'";
+    long completedCount =
+        population
+            .getJourneys()
+            .getCompletions()
+            .sumInterval(new Interval(events.getTrigger().endNanos(), events.endNanos()));
+    if (population.getPopulation().hasJourney() && completedCount < MIN_KIND_REQUEST_COUNT) {
+      return Optional.of(
+          "only %d journeys of %s finished after the trigger; raise their share or the duration"
+              .formatted(completedCount, name));
+    }
+    return findProblem("the requests of " + name, requests, MIN_KIND_REQUEST_COUNT);
+  }
+
+  /**
+   * With journeys, the replies decide which requests are sent: a sold-out train gets no booking,
+   * and a token may need no renewal. The completed journeys are then the evidence. Nor does a class
+   * need evidence that only unwelcome riders send.
+   */
+  private int getMinRequestCount(RequestCounts counts) {
+    return events.run().hasJourneys()
+            || (events.run().hasUnwelcomeRiders() && counts.requests().sumAll() == 0)
+        ? 0
+        : MIN_KIND_REQUEST_COUNT;
   }
 
   /** A workload may have no bookings or no reads, other than those of a release. */
@@ -139,8 +190,12 @@ public final class RecoveryCheck {
   }
 
   private Optional<String> findProblem(String name, RequestCounts counts) {
+    return findProblem(name, counts, getMinRequestCount(counts));
+  }
+
+  private Optional<String> findProblem(String name, RequestCounts counts, int minRequestCount) {
     return recoveryTime
-        .findMissingEvidence(counts, MIN_KIND_REQUEST_COUNT)
+        .findMissingEvidence(counts, minRequestCount)
         .map(
             sample ->
                 "%s are too rare to judge (%s); raise their share or the duration"
@@ -152,24 +207,57 @@ public final class RecoveryCheck {
     if (Double.isNaN(getRecoverySeconds(kind))) {
       return classifyFailure(kind);
     }
-    return recoveryTime.findMissingEvidence(kind.getRequests(), MIN_KIND_REQUEST_COUNT).isPresent()
+    return recoveryTime.findMissingEvidence(kind.getRequests(), getMinRequestCount(kind.getRequests())).isPresent()
         ? Verdict.INVALID
         : Verdict.RECOVERED;
   }
 
   /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
   double getRecoverySeconds(Traffic kind) {
-    long fromNanos = events.getTrigger().endNanos();
-    OptionalLong nanos = recoveryTime.findRecoveryNanos(kind.getRequests(), fromNanos);
-    return nanos.isEmpty() ? Double.NaN : Nanos.toSeconds((double) (nanos.getAsLong() - fromNanos));
+    return measureSecondsAfterTrigger(
+        recoveryTime.findRecoveryNanos(kind.getRequests(), events.getTrigger().endNanos()));
+  }
+
+  /** Returns the verdict of one population, which may be unwelcome. */
+  Verdict getVerdict(PopulationTraffic population) {
+    if (Double.isNaN(getRecoverySeconds(population))) {
+      return classifyFailure(List.of(population));
+    }
+    return findProblem(population).isPresent() ? Verdict.INVALID : Verdict.RECOVERED;
+  }
+
+  /** Returns the time from the trigger's end to the recovery of one population, or NaN. */
+  double getRecoverySeconds(PopulationTraffic population) {
+    return measureSecondsAfterTrigger(
+        recoveryTime.findRecoveryNanos(population, events.getTrigger().endNanos()));
+  }
+
+  private double measureSecondsAfterTrigger(OptionalLong nanos) {
+    return nanos.isEmpty()
+        ? Double.NaN
+        : Nanos.toSeconds((double) (nanos.getAsLong() - events.getTrigger().endNanos()));
   }
 
   private Verdict classifyFailure(Traffic requests) {
+    return classifyFailure(
+        measureTraffic(requests, events.getPeriodAfterRecoveryWindow())
+            .get(Figure.GOODPUT_WITH_LATE_ANSWERS));
+  }
+
+  /**
+   * Compares the answers with the offered load, and not with the requests that were sent. The steps
+   * that lost journeys never sent would hide a collapse, and a waiting room's polls would fake one.
+   */
+  private Verdict classifyFailure(List<PopulationTraffic> riders) {
     Interval period = events.getPeriodAfterRecoveryWindow();
-    Figures figures = new Figures();
-    requests.addFigures(figures, period);
-    return figures.get(Figure.GOODPUT_WITH_LATE_ANSWERS) < COLLAPSED_GOODPUT
-            && findRemovedCapacity(period).isEmpty()
+    return classifyFailure(
+        (double) riders.stream().mapToLong(each -> each.countServed(period)).sum()
+            / riders.stream().mapToDouble(each -> each.countOffered(period)).sum());
+  }
+
+  private Verdict classifyFailure(double servedShare) {
+    return servedShare < COLLAPSED_GOODPUT
+            && findRemovedCapacity(events.getPeriodAfterRecoveryWindow()).isEmpty()
         ? Verdict.COLLAPSED
         : Verdict.DEGRADED;
   }
@@ -261,7 +349,7 @@ public final class RecoveryCheck {
               windowSeconds,
               origin));
     }
-    Figures figures = measureTraffic(events.getPeriodAfterRecoveryWindow());
+    Figures figures = measureTraffic(traffic, events.getPeriodAfterRecoveryWindow());
     return new PromiseResult(
         PromiseStatus.FAIL,
         String.format(
@@ -275,19 +363,24 @@ public final class RecoveryCheck {
   }
 
   private String describeUnrecoveredKinds() {
-    return kinds.stream()
-        .filter(kind -> Double.isNaN(getRecoverySeconds(kind.traffic())))
-        .map(kind -> " of '" + kind.kind().name() + "'")
+    return Stream.concat(
+            kinds.stream()
+                .filter(kind -> Double.isNaN(getRecoverySeconds(kind.traffic())))
+                .map(kind -> kind.kind().name()),
+            populations.stream()
+                .filter(population -> Double.isNaN(getRecoverySeconds(population)))
+                .map(population -> population.getPopulation().name()))
+        .map(name -> " of '" + name + "'")
         .collect(Collectors.joining(" and"));
   }
 
   private Optional<String> findExcessLoad(Interval afterTrigger) {
     Interval preTrigger = events.getPreTriggerPeriod();
-    Figures before = measureTraffic(preTrigger);
-    double rateBefore = before.get(Figure.REQUEST_RATE);
-    double rate = measureTraffic(afterTrigger).get(Figure.REQUEST_RATE);
-    double varianceAfter = rate / afterTrigger.getLengthSeconds();
-    double varianceBefore = rateBefore / preTrigger.getLengthSeconds();
+    Figures before = measureTraffic(offered.traffic(), preTrigger);
+    double rateBefore = offered.getRate(preTrigger);
+    double rate = offered.getRate(afterTrigger);
+    double varianceAfter = offered.getVariance(afterTrigger);
+    double varianceBefore = offered.getVariance(preTrigger);
     boolean withinCapacity =
         rate - RATE_TOLERANCE_SIGMAS * Math.sqrt(varianceAfter)
             <= PROMISED_CAPACITY_SHARE * before.get(Figure.ADVERTISED_CAPACITY);
@@ -325,8 +418,8 @@ public final class RecoveryCheck {
               ? getSurvivingShare(nodes, killed)
               : (double) nodes.stream().filter(node -> !killed.contains(node)).count()
                   / run.countGroups(tier);
-      var load = tier == Tier.CACHE ? traffic.getReads() : traffic.getRequests();
-      double rate = load.requests().sumInterval(afterTrigger) / afterTrigger.getLengthSeconds();
+      var load = tier == Tier.CACHE ? offered.traffic().getReads() : offered.traffic().getRequests();
+      double rate = offered.getRatioToSent(afterTrigger) * (double) load.requests().sumInterval(afterTrigger) / afterTrigger.getLengthSeconds();
       boolean limited = tier != Tier.STORE && share < 1 && settings.capacity() > 0;
       if (share == 0 || (limited && settings.capacity() * share < rate)) {
         return Optional.of(
@@ -343,7 +436,7 @@ public final class RecoveryCheck {
     return (double) nodes.stream().filter(node -> !killed.contains(node)).count() / nodes.size();
   }
 
-  private Figures measureTraffic(Interval interval) {
+  private static Figures measureTraffic(Traffic traffic, Interval interval) {
     Figures figures = new Figures();
     traffic.addFigures(figures, interval);
     return figures;

@@ -7,6 +7,7 @@ import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
+import dev.marisol.checker.population.PopulationTraffic;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,11 +38,14 @@ final class RecoveryTime {
   private final ShardTraffic shards;
   private final Interval preTrigger;
   private final List<RequestCounts> requestClasses;
+  private final List<PopulationTraffic> populations;
   private final int recoveryWindowEndBin;
   private final int triggerEndBin;
   private final int endBin;
 
-  RecoveryTime(RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds) {
+  /** All arguments leave out the unwelcome populations. */
+  RecoveryTime(RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds, List<PopulationTraffic> populations) {
+    this.populations = populations;
     this.shards = shards;
     requestClasses =
         kinds.isEmpty()
@@ -156,12 +160,45 @@ final class RecoveryTime {
         latestNanos = findRecoveryNanos(counts, latestNanos.getAsLong());
       }
     }
+    for (PopulationTraffic population : populations) {
+      if (latestNanos.isPresent()) {
+        latestNanos = findRecoveryNanos(population, latestNanos.getAsLong());
+      }
+    }
     return latestNanos;
+  }
+
+  /**
+   * Returns when the requests of {@code population}, those of each of its steps, and its journeys
+   * had all recovered, at {@code fromNanos} or later, or nothing.
+   *
+   * <p>Journeys count by their start. Those that started just before the trigger meet it, so their
+   * own pre-trigger level would be too low. The level is instead the chance that all requests of a
+   * journey are answered at the pre-trigger goodput.
+   */
+  OptionalLong findRecoveryNanos(PopulationTraffic population, long fromNanos) {
+    RequestCounts requests = population.getTraffic().getRequests();
+    OptionalLong latestNanos = findRecoveryNanos(requests, fromNanos);
+    for (RequestCounts step : population.getSteps()) {
+      if (latestNanos.isPresent()) {
+        latestNanos = findRecoveryNanos(step, latestNanos.getAsLong());
+      }
+    }
+    double journeyLevel =
+        StrictMath.pow(
+            getPreTriggerLevel(requests), population.getPopulation().countRequestsPerStart());
+    return latestNanos.isEmpty()
+        ? latestNanos
+        : findRecoveryNanos(
+            population.getJourneys().getStarts(), journeyLevel, latestNanos.getAsLong());
   }
 
   /** Returns when one class recovered, at {@code fromNanos} or later, or nothing. */
   OptionalLong findRecoveryNanos(RequestCounts counts, long fromNanos) {
-    double level = getPreTriggerLevel(counts);
+    return findRecoveryNanos(counts, getPreTriggerLevel(counts), fromNanos);
+  }
+
+  private OptionalLong findRecoveryNanos(RequestCounts counts, double level, long fromNanos) {
     // The window before the first shows an outage that lasts only one bin past fromNanos.
     int firstBin = Math.max(0, toNextBin(fromNanos) - 1);
     int lastBin = counts.requests().sumAll() == 0 ? -1 : endBin - MIN_WINDOW_BINS;

@@ -82,7 +82,7 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
         valid ? recovery.getVerdict(kind.traffic()) : Verdict.INVALID,
         valid ? recovery.getRecoverySeconds(kind.traffic()) : Double.NaN,
         counts.requests().sumAll(),
-        counts.requests().sumAll() - counts.answered().sumAll(),
+        counts.countAllLost(),
         figures.get(Figure.P50_LATENCY_MS),
         figures.get(Figure.P99_LATENCY_MS),
         kind.statuses(),

@@ -10,6 +10,8 @@ import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.summary.SummaryMerger;
+import dev.marisol.checker.events.RunDescription;
+import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
@@ -17,7 +19,10 @@ import org.HdrHistogram.Histogram;
 public final class ShedLatencyCheck {
   private final long fromNanos;
 
-  private final ShedExemptions exemptions;
+  /** Exemptions depend on a rider's timeout, and on whether it can hedge. */
+  private final ShedExemptions[] exemptionsByRiders;
+
+  private final int[] exemptionIndexesByPopulation;
   private final IntervalSet hostStalls;
   private final Findings findings = new Findings();
   private final Histogram refusalNanos = new Histogram(3);
@@ -31,12 +36,29 @@ public final class ShedLatencyCheck {
   /** Checks the attempts that were sent at {@code fromNanos} or later. */
   public ShedLatencyCheck(RunEvents events, long fromNanos) {
     this.fromNanos = fromNanos;
-    exemptions =
-        new ShedExemptions(
-            events.run(),
-            events.listFaultsAndRestarts(),
-            events.samples(),
-            events.findEvents(Event.ScenarioDescribed.class).stream().findFirst().orElse(null));
+    RunDescription run = events.run();
+    List<RunDescription> descriptions =
+        run.populations().isEmpty()
+            ? List.of(run)
+            : run.populations().stream()
+                .map(
+                    population ->
+                        run.withRiders(
+                            population.timeoutNanos(),
+                            population.cooperative() && population.retryCount() > 0))
+                .toList();
+    List<RunDescription> distinct = descriptions.stream().distinct().toList();
+    exemptionIndexesByPopulation = descriptions.stream().mapToInt(distinct::indexOf).toArray();
+    exemptionsByRiders =
+        distinct.stream()
+            .map(
+                description ->
+                    new ShedExemptions(
+                        description,
+                        events.listFaultsAndRestarts(),
+                        events.samples(),
+                        events.findEvents(Event.ScenarioDescribed.class).stream().findFirst().orElse(null)))
+            .toArray(ShedExemptions[]::new);
     hostStalls =
         new IntervalSet(
             events.findEvents(Event.HostStall.class).stream()
@@ -49,22 +71,25 @@ public final class ShedLatencyCheck {
   /**
    * Checks an attempt with any outcome.
    *
+   * @param population 0 in a run without populations
    * @param superseded whether another attempt of its request had been answered in time before it
    *     ended
    */
-  public void addAttempt(Attempt attempt, boolean booking, boolean superseded) {
-    exemptions.observeAttempt(attempt, booking);
+  public void addAttempt(Attempt attempt, int population, boolean booking, boolean superseded) {
+    for (ShedExemptions exemptions : exemptionsByRiders) {
+      exemptions.observeAttempt(attempt, booking);
+    }
     if (attempt.outcome().isAnswer() || attempt.sendNanos() < fromNanos) {
       return;
     }
     if (superseded) {
       supersededCount++;
     } else {
-      addFailure(attempt, booking);
+      addFailure(attempt, booking, exemptionsByRiders[exemptionIndexesByPopulation[population]]);
     }
   }
 
-  private void addFailure(Attempt attempt, boolean booking) {
+  private void addFailure(Attempt attempt, boolean booking, ShedExemptions exemptions) {
     long roundTripNanos = attempt.getRoundTripNanos();
     boolean refused =
         switch (attempt.outcome()) {

@@ -40,6 +40,9 @@ public final class RunDescriptions {
     ChainSettings settings = scenario.toChainSettings(controls);
     // A service has only its URLs, which stand where the gateways do.
     boolean isChain = scenario.service() == null;
+    // Riders keep the behavior of the first control set when the nodes switch to another.
+    boolean ridersCanCooperate =
+        controls.hasCooperativeRiders() || !scenario.switchesControls(controls);
     return new RunDescription(
         scenario.name(),
         controls.name(),
@@ -59,9 +62,7 @@ public final class RunDescriptions {
         scenario.actions().size() + (isRescue ? 1 : 0),
         scenario.inventory().seats(),
         settings.riderTimeoutNanos(),
-        // Riders keep the behavior of the first control set when the nodes switch to another.
-        scenario.rider().cooperative()
-            && (controls.hasCooperativeRiders() || !scenario.switchesControls(controls)),
+        scenario.rider().cooperative() && ridersCanCooperate,
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
         predictFinalQueryRatio(scenario),
@@ -76,32 +77,40 @@ public final class RunDescriptions {
         isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of(),
         describeKinds(scenario.service()),
         scenario.workload().populations().stream()
-            .map(RunDescriptions::describePopulation)
+            .map(population -> describePopulation(population, ridersCanCooperate))
             .toList());
   }
 
-  private static RunDescription.Population describePopulation(Population population) {
+  /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */
+  static Event describeScenario(long timeNanos, Scenario scenario, ControlSet controls) {
+    List<Population> populations = scenario.workload().populations();
+    List<Scenario.Rider> riders =
+        populations.isEmpty()
+            ? List.of(scenario.rider())
+            : populations.stream().map(Population::rider).toList();
+    return new Event.ScenarioDescribed(
+        timeNanos,
+        scenario.getRelapseDelay().toNanos(),
+        riders.stream().mapToInt(rider -> rider.calls().retries()).max().orElseThrow(),
+        riders.stream().anyMatch(Scenario.Rider::cooperative)
+            && controls.hasCooperativeRiders()
+            && controls.hasRiderFailover());
+  }
+
+  private static RunDescription.Population describePopulation(
+      Population population, boolean canCooperate) {
     Journey journey = population.journey();
     return new RunDescription.Population(
         population.name(),
         population.unwelcome(),
         population.rider().calls().timeout().toNanos(),
+        population.rider().cooperative() && canCooperate,
+        population.rider().calls().retries(),
         journey == null
             ? List.of()
             : journey.steps().stream()
                 .map(step -> new RunDescription.Step(step.request(), step.repeat()))
                 .toList());
-  }
-
-  /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */
-  static Event describeScenario(long timeNanos, Scenario scenario, ControlSet controls) {
-    return new Event.ScenarioDescribed(
-        timeNanos,
-        scenario.getRelapseDelay().toNanos(),
-        scenario.rider().calls().retries(),
-        scenario.rider().cooperative()
-            && controls.hasCooperativeRiders()
-            && controls.hasRiderFailover());
   }
 
   private static List<RunDescription.RequestKind> describeKinds(@Nullable ServiceSpec service) {

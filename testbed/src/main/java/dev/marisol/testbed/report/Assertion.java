@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The verdict, one limit or one promise of a run, judged against what is required of that run. The
@@ -74,6 +75,9 @@ record Assertion(String name, Status status, String message, List<String> exampl
           "The run had no booking or critical request.",
           List.of());
     }
+    if (limit.name().equals(ExpectedLimit.MAX_LOST_JOURNEYS) && result.countJourneys() == 0) {
+      return new Assertion(limit.name(), Status.INCONCLUSIVE, "The run had no journey.", List.of());
+    }
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     String measurement =
         Double.isNaN(limit.value())
@@ -100,16 +104,23 @@ record Assertion(String name, Status status, String message, List<String> exampl
           "verdict",
           Status.FAILED,
           message + "; this run must recover unless the scenario's expect says otherwise.",
-          ServiceReport.describeKinds(result.service().listUnrecoveredKinds()));
+          listUnrecovered(result));
     }
     if (expected == null || expected == result.verdict()) {
-      return new Assertion("verdict", Status.PASSED, message + ".", List.of());
+      return new Assertion("verdict", Status.PASSED, message + ".", PopulationReport.listLines(result));
     }
     return new Assertion(
         "verdict",
         Status.FAILED,
         message + ", and the scenario expects " + Formats.formatName(expected) + ".",
-        ServiceReport.describeKinds(result.service().listUnrecoveredKinds()));
+        listUnrecovered(result));
+  }
+
+  private static List<String> listUnrecovered(RunResult result) {
+    return Stream.concat(
+            ServiceReport.describeKinds(result.service().listUnrecoveredKinds()).stream(),
+            PopulationReport.listUnrecoveredLines(result).stream())
+        .toList();
   }
 
   static Assertion assessPromise(RunResult result, Promise promise) {

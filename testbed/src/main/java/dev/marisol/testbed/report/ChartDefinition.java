@@ -124,7 +124,17 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               "Goodput",
               "Share of requests answered correctly and in time, by arrival",
               Axis.PERCENT,
-              Figure.GOODPUT),
+              List.of(new Line("", Figure.GOODPUT), new Line("unwelcome", Figure.UNWELCOME_GOODPUT))),
+          new ChartDefinition(
+              "Journeys",
+              "Share of journeys that were not lost, by their start",
+              Axis.PERCENT,
+              Figure.JOURNEY_GOODPUT),
+          new ChartDefinition(
+              "Completed journeys",
+              "Journeys/s that got their last answer",
+              Axis.COUNT,
+              Figure.COMPLETED_JOURNEY_RATE),
           new ChartDefinition(
               "Goodput of bookings",
               "The same for bookings, or a service's critical requests, alone",

@@ -24,7 +24,7 @@ final class DetailTables {
 
   static List<Table> createTables(List<LabelledRun> runs) {
     DetailTables tables = new DetailTables(runs);
-    return Stream.of(
+    return Stream.concat(PopulationReport.createTables(runs).stream(), Stream.of(
             ServiceReport.createKindTable(runs, tables.createBuilder()),
             tables.createShardTable(),
             tables.createCauseTable(),
@@ -35,7 +35,7 @@ final class DetailTables {
             tables.createRefusalTable(),
             tables.createGapTable(),
             tables.createCacheTable(),
-            tables.createTestbedTable())
+            tables.createTestbedTable()))
         .filter(table -> !table.rows().isEmpty())
         .toList();
   }

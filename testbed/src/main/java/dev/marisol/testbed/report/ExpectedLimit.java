@@ -7,13 +7,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One limit of {@code expect}, with the figure of a run.
+ * One limit of {@code expect}, with the figure of a run. No figure includes unwelcome riders.
  *
  * @param value NaN without a recovery, and infinite for a latency without an answer. Both exceed
  *     any limit
  */
 public record ExpectedLimit(String name, double limit, double value) {
   static final String MAX_LOST_BOOKINGS = "max_lost_bookings";
+  static final String MAX_LOST_JOURNEYS = "max_lost_journeys";
 
   /** Returns the limits that are set. */
   public static List<ExpectedLimit> listLimits(RunResult result) {
@@ -22,9 +23,10 @@ public record ExpectedLimit(String name, double limit, double value) {
             streamLimit(
                 "max_lost_requests",
                 limits.maxLostRequests(),
-                (double) result.loss().lostRequests()),
+                (double) result.countWelcomeLostRequests()),
             streamLimit(
-                MAX_LOST_BOOKINGS, limits.maxLostBookings(), (double) result.loss().lostBookings()),
+                MAX_LOST_BOOKINGS, limits.maxLostBookings(), (double) result.countWelcomeLostBookings()),
+ streamLimit(MAX_LOST_JOURNEYS, limits.maxLostJourneys(), (double) result.countLostJourneys()),
             streamLimit(
                 "max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
             streamLimit(

@@ -53,10 +53,12 @@ final class Headline {
         run.label().equals(result.run().controls())
             ? "with controls " + run.label()
             : "in '" + run.label() + "'";
-    long lostCount = result.loss().lostRequests();
     String loss =
-        (lostCount == 0 ? "no" : Formats.formatCount(lostCount))
-            + (lostCount == 1 ? " request" : " requests")
+        (result.run().hasJourneys()
+                ? describeCount(result.countLostJourneys(), "journey") + " and "
+                : "")
+            + describeCount(result.countWelcomeLostRequests(), "request")
+            + (result.run().hasUnwelcomeRiders() ? " of welcome riders" : "")
             + ServiceReport.describeLossStatuses(result);
     String system = result.run().isExternalService() ? "the service " : "the chain ";
     String outcome =
@@ -67,7 +69,7 @@ final class Headline {
               "%sstayed degraded%s, ending at %s goodput, and lost %s"
                   .formatted(
                       system,
-                      describeCollapsedShards(result)
+                      PopulationReport.describeUnrecovered(result) + describeCollapsedShards(result)
                           + ServiceReport.describeUnrecoveredKinds(result),
                       Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)),
                       loss);
@@ -79,6 +81,10 @@ final class Headline {
     return (named ? subject + " " : "")
         + outcome
         + (violated.isEmpty() ? "" : ", violating " + violated);
+  }
+
+  private static String describeCount(long count, String noun) {
+    return (count == 0 ? "no" : Formats.formatCount(count)) + " " + noun + (count == 1 ? "" : "s");
   }
 
   /** Returns the names of all that makes the run exit 1, joined for a sentence. */

@@ -9,25 +9,17 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Orders the variants of a scenario from best to worst. */
 final class Ranking {
-  private static final List<String> HEADINGS =
-      List.of(
-          "rank",
-          "variant",
-          "verdict",
-          "lost requests",
-          "lost bookings",
-          "lost after 50 ms",
-          "worst p99",
-          "recovery after trigger",
-          "after action",
-          "final goodput",
-          "not met");
+  private static final int VERDICT_COLUMN = 2;
 
   private static final List<Verdict> VERDICT_ORDER =
       List.of(Verdict.RECOVERED, Verdict.DEGRADED, Verdict.COLLAPSED, Verdict.INVALID);
@@ -38,9 +30,16 @@ final class Ranking {
   private static final Comparator<RunResult> RECOVERED_ORDER =
       Comparator.<RunResult, Boolean>comparing(
               result -> streamUnmet(result).anyMatch(name -> !name.equals("verdict")))
-          .thenComparingLong(result -> result.loss().lostRequests())
-          .thenComparingLong(result -> result.loss().lostBookings())
+          .thenComparingLong(RunResult::countLostJourneys)
+          .thenComparingLong(RunResult::countWelcomeLostRequests)
+          .thenComparingLong(RunResult::countWelcomeLostBookings)
           .thenComparingDouble(RunResult::recoverySeconds);
+
+  /** Without a recovery, the loss grows with the length of the run, which differs by variant. */
+  private static final Comparator<RunResult> UNRECOVERED_ORDER =
+      Comparator.<RunResult>comparingDouble(
+              result -> (double) result.countLostJourneys() / Math.max(1, result.countJourneys()))
+          .thenComparingLong(result -> -Math.round(100 * getFinalGoodput(result)));
 
   private static final Comparator<RunResult> ORDER =
       Comparator.comparing(RunResult::violatesSafety)
@@ -48,7 +47,11 @@ final class Ranking {
           .thenComparing(Ranking::compareWithinVerdict);
 
   /** One line of the table; {@code runIndex} is -1 for the headings. */
-  record Row(int runIndex, List<String> cells) {}
+  record Row(int runIndex, List<String> cells) {
+    boolean isFigureColumn(int column) {
+      return column > VERDICT_COLUMN && column < cells.size() - 1;
+    }
+  }
 
   private Ranking() {}
 
@@ -64,33 +67,47 @@ final class Ranking {
     if (runs.stream().allMatch(run -> run.notes().variant() == null)) {
       return List.of();
     }
+    Map<String, Function<LabelledRun, String>> columns = createColumns(runs);
     return Stream.concat(
-            Stream.of(new Row(-1, HEADINGS)),
+            Stream.of(new Row(-1, List.copyOf(columns.keySet()))),
             IntStream.range(0, runs.size())
                 .boxed()
                 .sorted(Comparator.comparing(index -> runs.get(index).result(), ORDER))
-                .map(index -> new Row(index, formatCells(runs.get(index), runs))))
+                .map(
+                    index ->
+                        new Row(
+                            index,
+                            columns.values().stream()
+                                .map(format -> format.apply(runs.get(index)))
+                                .toList())))
         .toList();
   }
 
-  static boolean isFigureColumn(int column) {
-    return column > HEADINGS.indexOf("verdict") && column < HEADINGS.size() - 1;
-  }
-
-  private static List<String> formatCells(LabelledRun run, List<LabelledRun> runs) {
-    RunResult result = run.result();
-    return List.of(
-        Integer.toString(getRank(run, runs)),
-        run.label(),
-        Formats.formatName(result.verdict()),
-        Formats.formatLoss(result, result.loss().lostRequests()),
-        Formats.formatLoss(result, result.loss().lostBookings()),
-        Formats.formatLoss(result, result.loss().slowLostRequests()),
-        Formats.formatMaxP99Latency(result),
-        Formats.formatNumber(result.recoverySeconds(), 1, " s"),
-        Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"),
-        Formats.formatPercent(getFinalGoodput(result)),
-        streamUnmet(result).collect(Collectors.joining(", ")));
+  /** Returns the format of each column by its heading. */
+  private static Map<String, Function<LabelledRun, String>> createColumns(List<LabelledRun> runs) {
+    Map<String, Function<LabelledRun, String>> columns = new LinkedHashMap<>();
+    BiConsumer<String, Function<RunResult, String>> addColumn =
+        (heading, format) -> columns.put(heading, format.compose(LabelledRun::result));
+    columns.put("rank", run -> Integer.toString(getRank(run, runs)));
+    columns.put("variant", LabelledRun::label);
+    addColumn.accept("verdict", result -> Formats.formatName(result.verdict()));
+    if (runs.stream().anyMatch(run -> run.result().run().hasJourneys())) {
+      addColumn.accept("lost journeys", PopulationReport::formatLostJourneys);
+    }
+    addColumn.accept(
+        "lost requests", result -> Formats.formatLoss(result, result.countWelcomeLostRequests()));
+    addColumn.accept(
+        "lost bookings", result -> Formats.formatLoss(result, result.countWelcomeLostBookings()));
+    addColumn.accept(
+        "lost after 50 ms", result -> Formats.formatLoss(result, result.loss().slowLostRequests()));
+    addColumn.accept("worst p99", Formats::formatMaxP99Latency);
+    addColumn.accept(
+        "recovery after trigger", result -> Formats.formatNumber(result.recoverySeconds(), 1, " s"));
+    addColumn.accept(
+        "after action", result -> Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"));
+    addColumn.accept("final goodput", result -> Formats.formatPercent(getFinalGoodput(result)));
+    addColumn.accept("not met", result -> streamUnmet(result).collect(Collectors.joining(", ")));
+    return columns;
   }
 
   /**
@@ -111,12 +128,9 @@ final class Ranking {
         .distinct();
   }
 
-  /** Without a recovery, the loss grows with the length of the run, which differs by variant. */
   private static int compareWithinVerdict(RunResult first, RunResult second) {
-    return first.verdict() == Verdict.RECOVERED
-        ? RECOVERED_ORDER.compare(first, second)
-        : Long.compare(
-            Math.round(100 * getFinalGoodput(second)), Math.round(100 * getFinalGoodput(first)));
+    return (first.verdict() == Verdict.RECOVERED ? RECOVERED_ORDER : UNRECOVERED_ORDER)
+        .compare(first, second);
   }
 
   private static double getFinalGoodput(RunResult result) {

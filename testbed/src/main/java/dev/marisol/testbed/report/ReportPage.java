@@ -90,8 +90,19 @@ final class ReportPage {
     List<Page.KeyFigure> figures = new ArrayList<>();
     BiConsumer<String, String> addFigure =
         (label, value) -> figures.add(new Page.KeyFigure(label, value));
+    if (result.run().hasJourneys()) {
+      addFigure.accept("lost journeys", PopulationReport.formatLostJourneys(result));
+    }
+    if (result.run().hasUnwelcomeRiders()) {
+      addFigure.accept(
+          "lost requests of welcome riders",
+          Formats.formatLoss(result, result.countWelcomeLostRequests()));
+    }
     addFigure.accept("lost requests", Formats.formatLoss(result, result.loss().lostRequests()));
     addFigure.accept("lost bookings", Formats.formatLoss(result, result.loss().lostBookings()));
+    if (!result.run().isExternalService()) {
+      addFigure.accept("seats sold", PopulationReport.formatSeatsSold(result));
+    }
     addFigure.accept("least possible loss (bookings)", Formats.formatMinLoss(result));
     addFigure.accept(
         "lost after over 50 ms", Formats.formatLoss(result, result.loss().slowLostRequests()));

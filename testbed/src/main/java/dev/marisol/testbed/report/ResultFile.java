@@ -80,6 +80,10 @@ final class ResultFile {
     entry.put("request_count", complete ? result.loss().requestCount() : null);
     entry.put("lost_requests", complete ? result.loss().lostRequests() : null);
     entry.put("lost_bookings", complete ? result.loss().lostBookings() : null);
+    entry.put("journey_count", complete ? result.countJourneys() : null);
+    entry.put("lost_journeys", complete ? result.countLostJourneys() : null);
+    entry.put("seats_sold", result.countSeatsSold());
+    entry.put("populations", complete ? result.populations() : null);
     RunResult.MinLoss minLoss = result.minLoss();
     entry.put("min_lost_requests", minLoss == null ? null : minLoss.lostRequests());
     entry.put("min_lost_bookings", minLoss == null ? null : minLoss.lostBookings());

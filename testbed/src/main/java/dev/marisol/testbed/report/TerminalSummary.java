@@ -41,9 +41,22 @@ final class TerminalSummary {
     lines.add("");
     lines.addAll(
         ranking.isEmpty()
-            ? alignColumns(listRows(runs), column -> column > 0)
+            ? alignTable("controls", createTable(runs), runs)
             : alignColumns(
-                ranking.stream().map(Ranking.Row::cells).toList(), Ranking::isFigureColumn));
+                ranking.stream().map(Ranking.Row::cells).toList(), column -> ranking.get(0).isFigureColumn(column)));
+    if (ranking.isEmpty()) {
+      for (Table table : PopulationReport.createTables(runs)) {
+        lines.add("");
+        lines.addAll(alignTable(table.title(), table, runs));
+      }
+    } else if (runs.stream().anyMatch(run -> !PopulationReport.listLines(run.result()).isEmpty())) {
+      // A column for each of many variants would not fit a terminal.
+      lines.add("");
+      for (LabelledRun run : runs) {
+        PopulationReport.listLines(run.result())
+            .forEach(line -> lines.add(run.label() + ": " + line));
+      }
+    }
     for (LabelledRun run : runs) {
       lines.addAll(ServiceReport.listKindLines(run));
     }
@@ -96,6 +109,8 @@ final class TerminalSummary {
     table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
     table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
     table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
+    table.addRow("lost journeys", PopulationReport::formatLostJourneys);
+    table.addRow("seats sold", PopulationReport::formatSeatsSold);
     table.addRow("least possible loss (bookings)", Formats::formatMinLoss);
     table.addRow(
         "requests lost after over 50 ms",
@@ -147,11 +162,13 @@ final class TerminalSummary {
     return table.build("Summary");
   }
 
-  private static List<List<String>> listRows(List<LabelledRun> runs) {
-    Table.Row headings = new Table.Row("controls", runs.stream().map(LabelledRun::label).toList());
-    return Stream.concat(Stream.of(headings), createTable(runs).rows().stream())
-        .map(row -> Stream.concat(Stream.of(row.label()), row.cells().stream()).toList())
-        .toList();
+  private static List<String> alignTable(String heading, Table table, List<LabelledRun> runs) {
+    Table.Row headings = new Table.Row(heading, runs.stream().map(LabelledRun::label).toList());
+    return alignColumns(
+        Stream.concat(Stream.of(headings), table.rows().stream())
+            .map(row -> Stream.concat(Stream.of(row.label()), row.cells().stream()).toList())
+            .toList(),
+        column -> column > 0);
   }
 
   private static List<String> alignColumns(List<List<String>> rows, IntPredicate isRightAligned) {

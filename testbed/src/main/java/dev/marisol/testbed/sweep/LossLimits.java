@@ -14,7 +14,7 @@ final class LossLimits {
   private LossLimits() {}
 
   static double getLossRatio(RunResult result) {
-    return (double) result.loss().lostRequests() / result.loss().requestCount();
+    return (double) result.countWelcomeLostRequests() / result.countWelcomeRequests();
   }
 
   static boolean isWithinLimits(RunResult result) {

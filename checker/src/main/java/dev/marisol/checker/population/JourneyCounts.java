@@ -1,0 +1,133 @@
+package dev.marisol.checker.population;
+
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.population.OpenJourney.Result;
+import dev.marisol.checker.result.PopulationResult.Durations;
+import dev.marisol.checker.summary.SummaryMerger;
+import dev.marisol.checker.traffic.BinnedCounter;
+import dev.marisol.checker.traffic.RequestCounts;
+import java.util.Arrays;
+import org.HdrHistogram.Histogram;
+
+/** The ended journeys of one population. */
+public final class JourneyCounts {
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  /** The journeys by their start, and those of them that were not lost. */
+  private final RequestCounts starts = new RequestCounts();
+
+  /** The finished and the sold-out journeys by their end. */
+  private final BinnedCounter completions = new BinnedCounter();
+
+  private final Histogram finishNanos = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram waitNanos = new Histogram(SIGNIFICANT_DIGITS);
+  private final long[] countsByLatestStep;
+  private final long[] lostCountsByStep;
+  private long soldOutCount;
+  private long inProgressCount;
+  private long lostWaitingCount;
+
+  JourneyCounts(int stepCount) {
+    countsByLatestStep = new long[stepCount];
+    lostCountsByStep = new long[stepCount];
+  }
+
+  void addJourney(OpenJourney journey, Result result, long endNanos) {
+    starts.addRequest(journey.startNanos, result != Result.LOST);
+    countsByLatestStep[journey.latestStep]++;
+    if (journey.hasWaited) {
+      waitNanos.recordValue(journey.measureWaitNanos(endNanos));
+    }
+    switch (result) {
+      case FINISHED -> {
+        completions.increment(endNanos);
+        finishNanos.recordValue(endNanos - journey.startNanos);
+      }
+      case SOLD_OUT -> {
+        completions.increment(endNanos);
+        soldOutCount++;
+      }
+      case LOST -> {
+        lostCountsByStep[journey.latestStep]++;
+        lostWaitingCount += journey.isWaiting() ? 1 : 0;
+      }
+      case IN_PROGRESS -> inProgressCount++;
+    }
+  }
+
+  void mergeSummary(SummaryMerger merger) {
+    starts.mergeSummary(merger);
+    completions.mergeSummary(merger);
+    merger.addHistogram(finishNanos);
+    merger.addHistogram(waitNanos);
+    merger.addCounts(countsByLatestStep);
+    merger.addCounts(lostCountsByStep);
+    soldOutCount = merger.addCount(soldOutCount);
+    inProgressCount = merger.addCount(inProgressCount);
+    lostWaitingCount = merger.addCount(lostWaitingCount);
+  }
+
+  /** Returns the journeys by their start, with those that were not lost as the answered ones. */
+  public RequestCounts getStarts() {
+    return starts;
+  }
+
+  /** Returns the finished and the sold-out journeys by their end. */
+  public BinnedCounter getCompletions() {
+    return completions;
+  }
+
+  /** Returns how many journeys reached the step at {@code stepIndex}. */
+  long countReaching(int stepIndex) {
+    return Arrays.stream(countsByLatestStep).skip(stepIndex).sum();
+  }
+
+  long countLostAt(int stepIndex) {
+    return lostCountsByStep[stepIndex];
+  }
+
+  long countLost() {
+    return Arrays.stream(lostCountsByStep).sum();
+  }
+
+  long countFinished() {
+    return finishNanos.getTotalCount();
+  }
+
+  long getSoldOutCount() {
+    return soldOutCount;
+  }
+
+  long getInProgressCount() {
+    return inProgressCount;
+  }
+
+  long countWaited() {
+    return waitNanos.getTotalCount();
+  }
+
+  long getLostWaitingCount() {
+    return lostWaitingCount;
+  }
+
+  Durations measureFinishTimes() {
+    return measureDurations(finishNanos);
+  }
+
+  Durations measureWaitTimes() {
+    return measureDurations(waitNanos);
+  }
+
+  private static Durations measureDurations(Histogram nanos) {
+    return new Durations(
+        getPercentileSeconds(nanos, 50),
+        getPercentileSeconds(nanos, 99),
+        getPercentileSeconds(nanos, 100));
+  }
+
+  private static double getPercentileSeconds(Histogram nanos, double percentile) {
+    return nanos.getTotalCount() == 0
+        ? Double.NaN
+        : Nanos.toSeconds((double) nanos.getValueAtPercentile(percentile));
+  }
+}
