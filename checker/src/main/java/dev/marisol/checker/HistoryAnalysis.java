@@ -1,14 +1,18 @@
 package dev.marisol.checker;
 
 import dev.marisol.checker.bound.Arrivals;
+import dev.marisol.checker.events.RunDescription.Population;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.exemption.FaultCoverage;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.JourneyEnd;
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.history.RiderHistoryReader;
 import dev.marisol.checker.history.RiderHistoryVisitor;
+import dev.marisol.checker.history.Sender;
 import dev.marisol.checker.history.ServiceResponse;
+import dev.marisol.checker.population.Populations;
 import dev.marisol.checker.safety.SafetyChecks;
 import dev.marisol.checker.summary.Mergeable;
 import dev.marisol.checker.summary.Summaries;
@@ -18,16 +22,12 @@ import dev.marisol.checker.traffic.KeyCounts;
 import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.LossCounts;
 import dev.marisol.checker.traffic.LossTimeline;
+import dev.marisol.checker.traffic.RiderTraffic;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import dev.marisol.checker.verdict.GeneratorHealth;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ShedLatencyCheck;
-import dev.marisol.checker.events.RunDescription.Population;
-import dev.marisol.checker.history.JourneyEnd;
-import dev.marisol.checker.history.Sender;
-import dev.marisol.checker.population.Populations;
-import dev.marisol.checker.traffic.RiderTraffic;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -162,7 +162,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
-  public void onRead(Attempt attempt, long ageMillis, IntList changedSeats) throws HistoryFormatException {
+  public void onRead(Attempt attempt, long ageMillis, IntList changedSeats)
+      throws HistoryFormatException {
     safetyPasses.onRead(attempt, ageMillis, changedSeats);
     traffic.addReadAge(attempt, ageMillis);
     addAttempt(attempt, false);
@@ -180,7 +181,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
-  public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) throws HistoryFormatException {
+  public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat)
+      throws HistoryFormatException {
     safetyPasses.onBooking(attempt, rider, requestedSeat, bookedSeat);
     bookingGaps.addBooking(attempt);
     addAttempt(attempt, true);
@@ -216,9 +218,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
-  public void onJourneyStart(long journeyId, int populationIndex, long startNanos)
+  public void onJourneyStart(long journeyId, int populationIndex, long startNanos, int skippedCount)
       throws HistoryFormatException {
-    populations.startJourney(journeyId, populationIndex, startNanos);
+    populations.startJourney(journeyId, populationIndex, startNanos, skippedCount);
   }
 
   @Override
@@ -240,8 +242,15 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     traffic.addAttempt(attempt);
     generators.addAttempt(attempt);
     faultCoverage.addAttempt(attempt, booking);
-    shedLatency.addAttempt(attempt, sender == null ? 0 : sender.population(), booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
-    if (attempt.attemptIndex() == 0 && earlyAnswer == null && !attempt.outcome().isAnswer() && isWelcome()) {
+    shedLatency.addAttempt(
+        attempt,
+        sender == null ? 0 : sender.population(),
+        booking,
+        earlyAnswer != null && isAnswerInTime(earlyAnswer));
+    if (attempt.attemptIndex() == 0
+        && earlyAnswer == null
+        && !attempt.outcome().isAnswer()
+        && isWelcome()) {
       lossTimeline.addFailure(attempt, booking);
     }
     if (attempt.attemptIndex() == 0 && arrivals != null) {
@@ -290,6 +299,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
 
   private boolean isAnswerInTime(Attempt attempt) {
     return attempt.outcome().isAnswer()
-        && attempt.endNanos() - attempt.arrivalNanos() <= (population == null ? riderTimeoutNanos : population.timeoutNanos());
+        && attempt.endNanos() - attempt.arrivalNanos()
+            <= (population == null ? riderTimeoutNanos : population.timeoutNanos());
   }
 }

@@ -112,7 +112,8 @@ public final class RunChecker {
       invalidReasons.addAll(populations.findProblems());
     }
     RecoveryCheck recovery =
-        new RecoveryCheck(events, history.traffic, history.welcome, history.kinds, history.populations.getAll());
+        new RecoveryCheck(
+            events, history.traffic, history.welcome, history.kinds, history.populations.getAll());
     if (invalidReasons.isEmpty()) {
       invalidReasons.addAll(service.findRejectedCredentials(recovery));
       invalidReasons.addAll(recovery.findProblems());
@@ -139,7 +140,8 @@ public final class RunChecker {
 
     long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
     AmplificationCheck amplification =
-        new AmplificationCheck(events, history.traffic, history.populations.getAll(), promiseStartNanos);
+        new AmplificationCheck(
+            events, history.traffic, history.populations.getAll(), promiseStartNanos);
     Map<Promise, PromiseResult> promises =
         new EnumMap<>(
             history.safety.createResults(
@@ -214,7 +216,8 @@ public final class RunChecker {
   private static Explanation explainRun(
       Verdict verdict, RunEvents events, HistoryAnalysis history) {
     Explainer explainer =
-        new Explainer(events, history.all, history.welcome.total(), history.keys, history.lossTimeline);
+        new Explainer(
+            events, history.all, history.welcome.total(), history.keys, history.lossTimeline);
     return switch (verdict) {
       case RECOVERED -> explainer.explainLosses();
       case COLLAPSED, DEGRADED -> explainer.explainFailure();

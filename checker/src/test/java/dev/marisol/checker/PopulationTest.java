@@ -110,7 +110,9 @@ class PopulationTest extends RunTest {
     RunResult result =
         checkJourneys(
             (start, time, booking) ->
-                time >= 10_000 && !booking && random.nextDouble() < 0.03 ? Reply.SHED : Reply.ANSWER);
+                time >= 10_000 && !booking && random.nextDouble() < 0.03
+                    ? Reply.SHED
+                    : Reply.ANSWER);
 
     assertThat(result.periods().last().get(Figure.GOODPUT)).isGreaterThan(0.95);
     assertThat(result.verdict()).isEqualTo(Verdict.DEGRADED);
@@ -174,7 +176,8 @@ class PopulationTest extends RunTest {
 
     RunResult result =
         checkJourneys(
-            (start, time, booking) -> start >= 10_000 && start < 12_000 ? Reply.TICKET : Reply.ANSWER);
+            (start, time, booking) ->
+                start >= 10_000 && start < 12_000 ? Reply.TICKET : Reply.ANSWER);
 
     assertThat(result.countLostJourneys()).isEqualTo(100);
     assertThat(result.populations().get(PEOPLE).lostWaitingJourneys()).isEqualTo(100);
@@ -295,6 +298,28 @@ class PopulationTest extends RunTest {
   }
 
   @Test
+  void countsAJourneyThatWasInProgressAtTimeZeroFromItsStepOn() {
+    run.addWrite(0, writer -> writer.writeJourneyStart(9998, PEOPLE, 11 * SECOND, 3));
+    addRequest(9998, 11_000, true, Reply.SHED);
+    endJourney(9998, 11_002, JourneyEnd.GAVE_UP);
+    run.addWrite(0, writer -> writer.writeJourneyStart(9999, PEOPLE, 0, 2));
+    addRequest(9999, 0, false, Reply.ANSWER);
+    addRequest(9999, 30_000, true, Reply.ANSWER);
+    endJourney(9999, 30_002, JourneyEnd.FINISHED);
+
+    PopulationResult people =
+        checkJourneys((start, time, booking) -> Reply.ANSWER).populations().get(PEOPLE);
+
+    assertThat(people.journeyCount()).isEqualTo(2002);
+    assertThat(people.finishedJourneys()).isEqualTo(1986);
+    assertThat(people.finishSeconds().max()).isLessThan(1);
+    assertThat(people.steps())
+        .containsExactly(
+            new PopulationResult.Step("availability", 2001, 0, 5986, 0),
+            new PopulationResult.Step("booking", 1987, 1, 1987, 1));
+  }
+
+  @Test
   void rejectsAnEndThatTheAttemptsContradict() {
     run.addWrite(writer -> writer.writeJourneyStart(9999, PEOPLE, 0));
     run.addWrite(writer -> writer.writeJourneyEnd(9999, SECOND, JourneyEnd.FINISHED));
@@ -354,7 +379,8 @@ class PopulationTest extends RunTest {
   private void addJourney(long startMillis, Service service) {
     long journeyId = startMillis / startGapMillis;
     run.addWrite(
-        startMillis, writer -> writer.writeJourneyStart(journeyId, PEOPLE, startMillis * MILLISECOND));
+        startMillis,
+        writer -> writer.writeJourneyStart(journeyId, PEOPLE, startMillis * MILLISECOND));
     long time = startMillis;
     long waitedMillis = 0;
     int answerCount = 0;

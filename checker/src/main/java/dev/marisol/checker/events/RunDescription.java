@@ -94,7 +94,31 @@ public record RunDescription(
 
   /** Returns this description as it would be if all riders had the given settings. */
   public RunDescription withRiders(long timeoutNanos, boolean cooperative) {
-    return new RunDescription(scenario, controls, finalControls, seed, scale, simulated, expectedVerdict, limits, scheduledTrigger, hostCount, generatorCount, faultCount, actionCount, seatCount, timeoutNanos, cooperative, maxStalenessNanos, recoveryWindowNanos, finalQueryRatio, nodes, tiers, metricNames, requestKinds, populations);
+    return new RunDescription(
+        scenario,
+        controls,
+        finalControls,
+        seed,
+        scale,
+        simulated,
+        expectedVerdict,
+        limits,
+        scheduledTrigger,
+        hostCount,
+        generatorCount,
+        faultCount,
+        actionCount,
+        seatCount,
+        timeoutNanos,
+        cooperative,
+        maxStalenessNanos,
+        recoveryWindowNanos,
+        finalQueryRatio,
+        nodes,
+        tiers,
+        metricNames,
+        requestKinds,
+        populations);
   }
 
   /** Returns the number of nodes at the start. */
@@ -180,12 +204,22 @@ public record RunDescription(
    * @param retryCount the attempts that a request may make after its first
    * @param steps those of its journey; empty if it sends single requests
    */
-  public record Population(String name, boolean unwelcome, long timeoutNanos, boolean cooperative, int retryCount, List<Step> steps) {
+  public record Population(
+      String name,
+      boolean unwelcome,
+      long timeoutNanos,
+      boolean cooperative,
+      int retryCount,
+      List<Step> steps) {
     public Population {
       steps = List.copyOf(steps);
       requireNonNull(name, "name");
       checkRange("timeoutNanos", timeoutNanos, 1, RiderHistoryFormat.MAX_TIME_NANOS);
-      checkRange("requests of a journey", steps.stream().mapToLong(Step::repeatCount).sum(), 0, Integer.MAX_VALUE);
+      checkRange(
+          "requests of a journey",
+          steps.stream().mapToLong(Step::repeatCount).sum(),
+          0,
+          Integer.MAX_VALUE);
     }
 
     public boolean hasJourney() {

@@ -55,7 +55,8 @@ public final class Explainer {
     traffic = all.total();
     shards = all.shards();
     resources = Resource.listResources(events);
-    episodes = new LossEpisodes(events, welcome, traffic.getRequests().requests(), losses, resources);
+    episodes =
+        new LossEpisodes(events, welcome, traffic.getRequests().requests(), losses, resources);
     refillTime = new RefillTime(events, traffic, shards, keys);
   }
 

@@ -33,7 +33,11 @@ import java.util.stream.Collectors;
  * @param requests those of all riders
  */
 record LossEpisodes(
-    RunEvents events, Traffic traffic, BinnedCounter requests, LossTimeline losses, List<Resource> resources) {
+    RunEvents events,
+    Traffic traffic,
+    BinnedCounter requests,
+    LossTimeline losses,
+    List<Resource> resources) {
   private static final int MAX_EPISODE_COUNT = 3;
 
   /** Losses that are closer together than this belong to one episode. */

@@ -24,7 +24,7 @@ import java.util.zip.CheckedInputStream;
  * booking = attempt rider, requestedSeat, bookedSeat
  * service = attempt kind, statusCode, hasWrongBody     (from version 4)
  * sender  = population, journeyId + 1, step, flags     (from version 5; precedes its attempt)
- * start   = journeyId, population, start time          (from version 5)
+ * start   = journeyId, population, start time, skippedCount     (from version 5)
  * stop    = journeyId, end time, reason                (from version 5)
  * </pre>
  */

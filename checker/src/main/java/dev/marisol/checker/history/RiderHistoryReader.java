@@ -91,7 +91,8 @@ public final class RiderHistoryReader {
           visitor.onJourneyStart(
               input.readAtMost("journeyId", Long.MAX_VALUE),
               input.readIndex("population", Integer.MAX_VALUE),
-              input.readAtMost("journey start", RiderHistoryFormat.MAX_TIME_NANOS));
+              input.readAtMost("journey start", RiderHistoryFormat.MAX_TIME_NANOS),
+              input.readIndex("skippedCount", Integer.MAX_VALUE));
       case RiderHistoryFormat.JOURNEY_END_TAG ->
           visitor.onJourneyEnd(
               input.readAtMost("journeyId", Long.MAX_VALUE),

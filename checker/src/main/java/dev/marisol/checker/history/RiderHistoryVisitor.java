@@ -16,7 +16,8 @@ public interface RiderHistoryVisitor {
 
   void onFailedRead(Attempt attempt) throws HistoryFormatException;
 
-  void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) throws HistoryFormatException;
+  void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat)
+      throws HistoryFormatException;
 
   /** Receives an attempt on a user's service; {@code kindIndex} is not validated. */
   void onServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response)
@@ -29,8 +30,10 @@ public interface RiderHistoryVisitor {
   /** Receives the sender of the next attempt. Its indexes are not validated. */
   default void onSender(Sender sender) throws HistoryFormatException {}
 
-  /** Receives the start of a journey; {@code population} is not validated. */
-  default void onJourneyStart(long journeyId, int population, long startNanos)
+  /**
+   * Receives the start of a journey; {@code population} and {@code skippedCount} are not validated.
+   */
+  default void onJourneyStart(long journeyId, int population, long startNanos, int skippedCount)
       throws HistoryFormatException {}
 
   default void onJourneyEnd(long journeyId, long endNanos, JourneyEnd reason)

@@ -124,10 +124,21 @@ public final class RiderHistoryWriter implements Closeable {
    * @param startNanos the scheduled start, at least 0
    */
   public void writeJourneyStart(long journeyId, int population, long startNanos) {
+    writeJourneyStart(journeyId, population, startNanos, 0);
+  }
+
+  /**
+   * Writes the start of a journey that was in progress at time zero.
+   *
+   * @param startNanos the arrival of its first recorded request
+   * @param skippedCount the requests that it is taken to have had answered before, at least 1
+   */
+  public void writeJourneyStart(long journeyId, int population, long startNanos, int skippedCount) {
     output.writeUnsigned(RiderHistoryFormat.JOURNEY_START_TAG);
     output.writeUnsigned(journeyId);
     output.writeUnsigned(population);
     output.writeUnsigned(startNanos);
+    output.writeUnsigned(skippedCount);
     output.endRecord();
   }
 

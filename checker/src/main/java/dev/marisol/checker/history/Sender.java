@@ -5,7 +5,7 @@ package dev.marisol.checker.history;
  *
  * @param population an index into the run's populations
  * @param journeyId the id of a recorded journey, or {@link #NO_JOURNEY} if the population has no
- *     journey or the journey started during the warm-up
+ *     journey
  * @param step an index into the population's steps; 0 if it has none
  * @param auxiliary whether an answer does not count toward the step's repetitions, as for a login
  *     that renews a token or a reply that redirects

@@ -13,7 +13,10 @@ import org.HdrHistogram.Histogram;
 public final class JourneyCounts {
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  /** The journeys by their start, and those of them that were not lost. */
+  /**
+   * The journeys that started in the measured period by their start, and those of them that were
+   * not lost.
+   */
   private final RequestCounts starts = new RequestCounts();
 
   /** The finished and the sold-out journeys by their end. */
@@ -21,6 +24,7 @@ public final class JourneyCounts {
 
   private final Histogram finishNanos = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram waitNanos = new Histogram(SIGNIFICANT_DIGITS);
+  private final long[] countsByFirstStep;
   private final long[] countsByLatestStep;
   private final long[] lostCountsByStep;
   private long soldOutCount;
@@ -28,12 +32,16 @@ public final class JourneyCounts {
   private long lostWaitingCount;
 
   JourneyCounts(int stepCount) {
+    countsByFirstStep = new long[stepCount];
     countsByLatestStep = new long[stepCount];
     lostCountsByStep = new long[stepCount];
   }
 
   void addJourney(OpenJourney journey, Result result, long endNanos) {
-    starts.addRequest(journey.startNanos, result != Result.LOST);
+    if (!journey.isResumed) {
+      starts.addRequest(journey.startNanos, result != Result.LOST);
+    }
+    countsByFirstStep[journey.firstStep]++;
     countsByLatestStep[journey.latestStep]++;
     if (journey.hasWaited) {
       waitNanos.recordValue(journey.measureWaitNanos(endNanos));
@@ -41,7 +49,9 @@ public final class JourneyCounts {
     switch (result) {
       case FINISHED -> {
         completions.increment(endNanos);
-        finishNanos.recordValue(endNanos - journey.startNanos);
+        if (!journey.isResumed) {
+          finishNanos.recordValue(endNanos - journey.startNanos);
+        }
       }
       case SOLD_OUT -> {
         completions.increment(endNanos);
@@ -60,6 +70,7 @@ public final class JourneyCounts {
     completions.mergeSummary(merger);
     merger.addHistogram(finishNanos);
     merger.addHistogram(waitNanos);
+    merger.addCounts(countsByFirstStep);
     merger.addCounts(countsByLatestStep);
     merger.addCounts(lostCountsByStep);
     soldOutCount = merger.addCount(soldOutCount);
@@ -77,9 +88,14 @@ public final class JourneyCounts {
     return completions;
   }
 
-  /** Returns how many journeys reached the step at {@code stepIndex}. */
+  /** Returns how many journeys were at the step {@code stepIndex} in the measured period. */
   long countReaching(int stepIndex) {
-    return Arrays.stream(countsByLatestStep).skip(stepIndex).sum();
+    return Arrays.stream(countsByLatestStep).skip(stepIndex).sum()
+        - Arrays.stream(countsByFirstStep).skip(stepIndex + 1L).sum();
+  }
+
+  long countAll() {
+    return Arrays.stream(countsByFirstStep).sum();
   }
 
   long countLostAt(int stepIndex) {
@@ -91,7 +107,7 @@ public final class JourneyCounts {
   }
 
   long countFinished() {
-    return finishNanos.getTotalCount();
+    return completions.sumAll() - soldOutCount;
   }
 
   long getSoldOutCount() {

@@ -25,17 +25,21 @@ final class OpenJourney {
   final int population;
   final long startNanos;
 
+  /** Whether the journey was in progress at time zero, so that its real start is unknown. */
+  final boolean isResumed;
+
+  /** The step of its first recorded request. */
+  final int firstStep;
+
   /** The step of the latest request. */
   int latestStep;
 
   /** The answers that advanced the journey, over all steps. */
   int answerCount;
 
-  /** Whether the journey has sent a request. */
-  boolean hasRequest;
-
   boolean hasWaited;
 
+  private boolean hasRequest;
   private int completedStepCount;
   private int stepAnswerCount;
   private boolean isLatestRequestAnswered;
@@ -43,9 +47,18 @@ final class OpenJourney {
   private long waitedNanos;
   private long waitStartNanos = NOT_WAITING;
 
-  OpenJourney(int population, long startNanos) {
+  /** Creates a journey that has had {@code skippedCount} requests answered before time zero. */
+  OpenJourney(int population, long startNanos, int skippedCount, List<Step> steps) {
     this.population = population;
     this.startNanos = startNanos;
+    isResumed = skippedCount > 0;
+    answerCount = skippedCount;
+    stepAnswerCount = skippedCount;
+    while (stepAnswerCount >= steps.get(completedStepCount).repeatCount()) {
+      stepAnswerCount -= steps.get(completedStepCount++).repeatCount();
+    }
+    firstStep = completedStepCount;
+    latestStep = completedStepCount;
   }
 
   /** Adds an attempt of a request that no earlier attempt has answered. */

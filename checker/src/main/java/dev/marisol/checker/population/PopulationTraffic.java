@@ -110,7 +110,7 @@ public final class PopulationTraffic {
         traffic.getRequests().requests().sumAll(),
         traffic.getRequests().countAllLost(),
         traffic.getBookings().countAllLost(),
-        journeys.getStarts().requests().sumAll(),
+        journeys.countAll(),
         journeys.countLost(),
         journeys.countFinished(),
         journeys.getSoldOutCount(),

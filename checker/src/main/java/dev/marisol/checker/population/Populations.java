@@ -1,5 +1,6 @@
 package dev.marisol.checker.population;
 
+import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.events.RunDescription.Population;
 import dev.marisol.checker.history.Attempt;
@@ -8,10 +9,9 @@ import dev.marisol.checker.history.JourneyEnd;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.history.Sender;
-import dev.marisol.checker.summary.SummaryMerger;
-import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.summary.SummaryMerger;
 import dev.marisol.checker.traffic.RequestCounts;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -42,7 +42,8 @@ public final class Populations {
     Population population = getPopulation(sender.population());
     int stepCount = Math.max(1, population.steps().size());
     if (sender.step() >= stepCount) {
-      throw new HistoryFormatException("step must be below " + stepCount + ", got " + sender.step());
+      throw new HistoryFormatException(
+          "step must be below " + stepCount + ", got " + sender.step());
     }
     return population;
   }
@@ -55,12 +56,16 @@ public final class Populations {
     return populations.get(index).getPopulation();
   }
 
-  public void startJourney(long journeyId, int population, long startNanos)
+  public void startJourney(long journeyId, int population, long startNanos, int skippedCount)
       throws HistoryFormatException {
-    if (!getPopulation(population).hasJourney()) {
-      throw new HistoryFormatException("population " + population + " has no journey");
+    Population owner = getPopulation(population);
+    if (!owner.hasJourney() || skippedCount >= owner.countRequestsPerStart()) {
+      throw new HistoryFormatException(
+          "population %d has no journey with over %d requests".formatted(population, skippedCount));
     }
-    if (openJourneys.put(journeyId, new OpenJourney(population, startNanos)) != null) {
+    if (openJourneys.put(
+            journeyId, new OpenJourney(population, startNanos, skippedCount, owner.steps()))
+        != null) {
       throw new HistoryFormatException("journey " + journeyId + " started twice");
     }
   }
@@ -74,7 +79,7 @@ public final class Populations {
       return true;
     }
     OpenJourney journey = openJourneys.get(sender.journeyId());
-    return journey != null && journey.startNanos == attempt.arrivalNanos() && sender.step() == 0;
+    return journey != null && journey.startNanos == attempt.arrivalNanos();
   }
 
   /** Adds an attempt, which is {@code superseded} if another has answered its request. */
@@ -90,7 +95,7 @@ public final class Populations {
     } else if (booking && !outcome.isDefiniteRefusal()) {
       populationsByUnknownBooking.put(attempt.requestId(), sender.population());
     }
-    // A journey may have begun in the warm-up, or have ended while this attempt was open.
+    // The journey may have ended while this attempt was open.
     OpenJourney journey = openJourneys.get(sender.journeyId());
     if (journey != null) {
       journey.addAttempt(sender, attempt, getPopulation(journey.population).steps());
@@ -136,7 +141,8 @@ public final class Populations {
             .toList();
     figures.put(
         Figure.JOURNEY_GOODPUT,
-        measureGoodput(withJourneys.stream().map(each -> each.getJourneys().getStarts()).toList(), interval));
+        measureGoodput(
+            withJourneys.stream().map(each -> each.getJourneys().getStarts()).toList(), interval));
     withJourneys.stream()
         .mapToDouble(each -> each.getJourneys().getCompletions().getRate(interval))
         .reduce(Double::sum)

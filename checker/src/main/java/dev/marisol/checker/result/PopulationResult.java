@@ -4,13 +4,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One population over the measured period. Each journey that started in it is counted once, as
- * lost, finished, sold out or in progress.
+ * One population over the measured period. Each journey that sent a request in it is counted once,
+ * as lost, finished, sold out or in progress.
  *
  * @param lostJourneys those whose rider gave up, or was still being refused when the run ended
  * @param soldOutJourneys those that were answered to the end, and found no seat
  * @param journeysInProgress those that were between two steps when the run ended
- * @param finishSeconds from the start to the end of the finished journeys, with think times
+ * @param finishSeconds from the start to the end of the finished journeys, with think times;
+ *     journeys that began before time zero are left out
  * @param waitingJourneys those that got a ticket of the waiting room
  * @param lostWaitingJourneys those of {@code lostJourneys} that ended in the waiting room
  * @param waitSeconds the time that {@code waitingJourneys} spent there

@@ -4,6 +4,7 @@ import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.population.PopulationTraffic;
 import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
@@ -12,7 +13,6 @@ import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.samples.Series;
 import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.Traffic;
-import dev.marisol.checker.population.PopulationTraffic;
 import java.util.List;
 import java.util.Locale;
 
@@ -46,7 +46,8 @@ public final class AmplificationCheck {
   private String cause = "";
 
   /** Measures all windows, and applies the bound to those from {@code fromNanos} on. */
-  public AmplificationCheck(RunEvents events, Traffic traffic, List<PopulationTraffic> populations, long fromNanos) {
+  public AmplificationCheck(
+      RunEvents events, Traffic traffic, List<PopulationTraffic> populations, long fromNanos) {
     this.fromNanos =
         Math.min(
             fromNanos,
@@ -115,9 +116,14 @@ public final class AmplificationCheck {
     if (window.startNanos() < fromNanos) {
       return;
     }
-    long countedRequests = requestCount + uncooperativeTraffic.stream().mapToLong(riders ->
-          riders.getAttempts().sumInterval(window)
-              - riders.getRequests().requests().sumInterval(window)).sum();
+    long countedRequests =
+        requestCount
+            + uncooperativeTraffic.stream()
+                .mapToLong(
+                    riders ->
+                        riders.getAttempts().sumInterval(window)
+                            - riders.getRequests().requests().sumInterval(window))
+                .sum();
     double ratio = queryCount / Math.max(1, countedRequests);
     checkedRatio = Math.max(checkedRatio, ratio);
     if (Math.rint(queryCount) > BOUND * countedRequests) {

@@ -6,6 +6,7 @@ import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.population.PopulationTraffic;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.PromiseResult;
@@ -14,11 +15,9 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
+import dev.marisol.checker.traffic.RiderTraffic;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
-import dev.marisol.checker.population.PopulationTraffic;
-import dev.marisol.checker.traffic.RiderTraffic;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Gives the verdict of a valid run, and checks the {@code recovery} promise. */
 public final class RecoveryCheck {
@@ -60,12 +60,17 @@ public final class RecoveryCheck {
 
   /** Judges the {@code welcome} riders, under the load of {@code all}. */
   public RecoveryCheck(
-      RunEvents events, Traffic all, RiderTraffic welcome, List<KindTraffic> kinds, List<PopulationTraffic> allPopulations) {
+      RunEvents events,
+      Traffic all,
+      RiderTraffic welcome,
+      List<KindTraffic> kinds,
+      List<PopulationTraffic> allPopulations) {
     this.events = events;
     this.kinds = kinds;
     offered = new OfferedLoad(all, allPopulations);
     traffic = welcome.total();
-    populations = allPopulations.stream().filter(each -> !each.getPopulation().unwelcome()).toList();
+    populations =
+        allPopulations.stream().filter(each -> !each.getPopulation().unwelcome()).toList();
     ShardTraffic shards = welcome.shards();
     recoveryTime = new RecoveryTime(events, traffic, shards, kinds, populations);
     Interval afterWindow = events.getPeriodAfterRecoveryWindow();
@@ -207,7 +212,9 @@ public final class RecoveryCheck {
     if (Double.isNaN(getRecoverySeconds(kind))) {
       return classifyFailure(kind);
     }
-    return recoveryTime.findMissingEvidence(kind.getRequests(), getMinRequestCount(kind.getRequests())).isPresent()
+    return recoveryTime
+            .findMissingEvidence(kind.getRequests(), getMinRequestCount(kind.getRequests()))
+            .isPresent()
         ? Verdict.INVALID
         : Verdict.RECOVERED;
   }
@@ -418,8 +425,12 @@ public final class RecoveryCheck {
               ? getSurvivingShare(nodes, killed)
               : (double) nodes.stream().filter(node -> !killed.contains(node)).count()
                   / run.countGroups(tier);
-      var load = tier == Tier.CACHE ? offered.traffic().getReads() : offered.traffic().getRequests();
-      double rate = offered.getRatioToSent(afterTrigger) * (double) load.requests().sumInterval(afterTrigger) / afterTrigger.getLengthSeconds();
+      var load =
+          tier == Tier.CACHE ? offered.traffic().getReads() : offered.traffic().getRequests();
+      double rate =
+          offered.getRatioToSent(afterTrigger)
+              * (double) load.requests().sumInterval(afterTrigger)
+              / afterTrigger.getLengthSeconds();
       boolean limited = tier != Tier.STORE && share < 1 && settings.capacity() > 0;
       if (share == 0 || (limited && settings.capacity() * share < rate)) {
         return Optional.of(

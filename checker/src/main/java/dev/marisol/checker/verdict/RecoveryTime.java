@@ -2,12 +2,12 @@ package dev.marisol.checker.verdict;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.population.PopulationTraffic;
 import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
-import dev.marisol.checker.population.PopulationTraffic;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -44,7 +44,12 @@ final class RecoveryTime {
   private final int endBin;
 
   /** All arguments leave out the unwelcome populations. */
-  RecoveryTime(RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds, List<PopulationTraffic> populations) {
+  RecoveryTime(
+      RunEvents events,
+      Traffic traffic,
+      ShardTraffic shards,
+      List<KindTraffic> kinds,
+      List<PopulationTraffic> populations) {
     this.populations = populations;
     this.shards = shards;
     requestClasses =

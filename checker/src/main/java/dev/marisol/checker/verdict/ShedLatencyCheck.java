@@ -2,6 +2,7 @@ package dev.marisol.checker.verdict;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.exemption.ShedExemptions;
 import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
@@ -10,7 +11,6 @@ import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.summary.SummaryMerger;
-import dev.marisol.checker.events.RunDescription;
 import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
@@ -57,7 +57,9 @@ public final class ShedLatencyCheck {
                         description,
                         events.listFaultsAndRestarts(),
                         events.samples(),
-                        events.findEvents(Event.ScenarioDescribed.class).stream().findFirst().orElse(null)))
+                        events.findEvents(Event.ScenarioDescribed.class).stream()
+                            .findFirst()
+                            .orElse(null)))
             .toArray(ShedExemptions[]::new);
     hostStalls =
         new IntervalSet(

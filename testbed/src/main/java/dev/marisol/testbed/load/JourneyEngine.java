@@ -125,7 +125,8 @@ final class JourneyEngine {
       rider.session = session;
       if (isRecorded(rider)) {
         synchronized (history) {
-          history.writeJourneyStart(rider.journeyId, population.index(), rider.dueNanos);
+          history.writeJourneyStart(
+              rider.journeyId, population.index(), rider.dueNanos, rider.requestIndex);
         }
       }
     }
@@ -193,8 +194,9 @@ final class JourneyEngine {
     }
   }
 
+  /** A rider gets its session with its first request of the period. */
   private boolean isRecorded(RiderState rider) {
-    return !rider.isResumed && getDraws(rider).getPopulation().journey() != null;
+    return rider.session != null && getDraws(rider).getPopulation().journey() != null;
   }
 
   private PopulationDraws getDraws(RiderState rider) {

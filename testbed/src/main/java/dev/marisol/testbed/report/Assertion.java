@@ -107,7 +107,8 @@ record Assertion(String name, Status status, String message, List<String> exampl
           listUnrecovered(result));
     }
     if (expected == null || expected == result.verdict()) {
-      return new Assertion("verdict", Status.PASSED, message + ".", PopulationReport.listLines(result));
+      return new Assertion(
+          "verdict", Status.PASSED, message + ".", PopulationReport.listLines(result));
     }
     return new Assertion(
         "verdict",

@@ -124,7 +124,8 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               "Goodput",
               "Share of requests answered correctly and in time, by arrival",
               Axis.PERCENT,
-              List.of(new Line("", Figure.GOODPUT), new Line("unwelcome", Figure.UNWELCOME_GOODPUT))),
+              List.of(
+                  new Line("", Figure.GOODPUT), new Line("unwelcome", Figure.UNWELCOME_GOODPUT))),
           new ChartDefinition(
               "Journeys",
               "Share of journeys that were not lost, by their start",

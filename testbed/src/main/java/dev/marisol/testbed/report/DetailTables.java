@@ -24,18 +24,21 @@ final class DetailTables {
 
   static List<Table> createTables(List<LabelledRun> runs) {
     DetailTables tables = new DetailTables(runs);
-    return Stream.concat(PopulationReport.createTables(runs).stream(), Stream.of(
-            ServiceReport.createKindTable(runs, tables.createBuilder()),
-            tables.createShardTable(),
-            tables.createCauseTable(),
-            tables.createPeriodTable("The 10 s before the trigger", RunResult.Periods::preTrigger),
-            tables.createPeriodTable("During the trigger", RunResult.Periods::duringTrigger),
-            tables.createPeriodTable("The last 10 s", RunResult.Periods::last),
-            tables.createStoreTable(),
-            tables.createRefusalTable(),
-            tables.createGapTable(),
-            tables.createCacheTable(),
-            tables.createTestbedTable()))
+    return Stream.concat(
+            PopulationReport.createTables(runs).stream(),
+            Stream.of(
+                ServiceReport.createKindTable(runs, tables.createBuilder()),
+                tables.createShardTable(),
+                tables.createCauseTable(),
+                tables.createPeriodTable(
+                    "The 10 s before the trigger", RunResult.Periods::preTrigger),
+                tables.createPeriodTable("During the trigger", RunResult.Periods::duringTrigger),
+                tables.createPeriodTable("The last 10 s", RunResult.Periods::last),
+                tables.createStoreTable(),
+                tables.createRefusalTable(),
+                tables.createGapTable(),
+                tables.createCacheTable(),
+                tables.createTestbedTable()))
         .filter(table -> !table.rows().isEmpty())
         .toList();
   }

@@ -25,8 +25,11 @@ public record ExpectedLimit(String name, double limit, double value) {
                 limits.maxLostRequests(),
                 (double) result.countWelcomeLostRequests()),
             streamLimit(
-                MAX_LOST_BOOKINGS, limits.maxLostBookings(), (double) result.countWelcomeLostBookings()),
- streamLimit(MAX_LOST_JOURNEYS, limits.maxLostJourneys(), (double) result.countLostJourneys()),
+                MAX_LOST_BOOKINGS,
+                limits.maxLostBookings(),
+                (double) result.countWelcomeLostBookings()),
+            streamLimit(
+                MAX_LOST_JOURNEYS, limits.maxLostJourneys(), (double) result.countLostJourneys()),
             streamLimit(
                 "max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
             streamLimit(

@@ -69,7 +69,8 @@ final class Headline {
               "%sstayed degraded%s, ending at %s goodput, and lost %s"
                   .formatted(
                       system,
-                      PopulationReport.describeUnrecovered(result) + describeCollapsedShards(result)
+                      PopulationReport.describeUnrecovered(result)
+                          + describeCollapsedShards(result)
                           + ServiceReport.describeUnrecoveredKinds(result),
                       Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)),
                       loss);

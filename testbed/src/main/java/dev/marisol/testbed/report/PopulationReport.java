@@ -51,7 +51,9 @@ final class PopulationReport {
     return seatCount == null ? NO_DATA : formatCount(seatCount);
   }
 
-  /** Returns a phrase such as {@code " for 'people'"} that names who did not recover, or nothing. */
+  /**
+   * Returns a phrase such as {@code " for 'people'"} that names who did not recover, or nothing.
+   */
   static String describeUnrecovered(RunResult result) {
     String phrases =
         streamUnrecovered(result)
@@ -149,8 +151,7 @@ final class PopulationReport {
 
   /** Adds the row of a count, unless it is 0 or null in every run. */
   private void addRowIfAny(String label, Function<PopulationResult, @Nullable Long> counter) {
-    if (runs.stream()
-        .anyMatch(run -> findPopulation(run.result()).map(counter).orElse(0L) > 0)) {
+    if (runs.stream().anyMatch(run -> findPopulation(run.result()).map(counter).orElse(0L) > 0)) {
       table.addRow(
           label,
           result -> findPopulation(result).map(counter).map(Formats::formatCount).orElse(NO_DATA));

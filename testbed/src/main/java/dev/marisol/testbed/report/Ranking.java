@@ -7,10 +7,10 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -102,7 +102,8 @@ final class Ranking {
         "lost after 50 ms", result -> Formats.formatLoss(result, result.loss().slowLostRequests()));
     addColumn.accept("worst p99", Formats::formatMaxP99Latency);
     addColumn.accept(
-        "recovery after trigger", result -> Formats.formatNumber(result.recoverySeconds(), 1, " s"));
+        "recovery after trigger",
+        result -> Formats.formatNumber(result.recoverySeconds(), 1, " s"));
     addColumn.accept(
         "after action", result -> Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"));
     addColumn.accept("final goodput", result -> Formats.formatPercent(getFinalGoodput(result)));

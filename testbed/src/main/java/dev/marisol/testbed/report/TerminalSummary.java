@@ -43,7 +43,8 @@ final class TerminalSummary {
         ranking.isEmpty()
             ? alignTable("controls", createTable(runs), runs)
             : alignColumns(
-                ranking.stream().map(Ranking.Row::cells).toList(), column -> ranking.get(0).isFigureColumn(column)));
+                ranking.stream().map(Ranking.Row::cells).toList(),
+                column -> ranking.get(0).isFigureColumn(column)));
     if (ranking.isEmpty()) {
       for (Table table : PopulationReport.createTables(runs)) {
         lines.add("");

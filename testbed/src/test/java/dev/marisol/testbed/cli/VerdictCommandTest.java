@@ -308,6 +308,62 @@ class VerdictCommandTest {
         .doesNotContain("\"recovery time\"");
   }
 
+  @Test
+  void ranksVariantsByLostJourneysAndLimitsThem() throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        workload: {rate: 6000}
+        populations: [{name: people, share: 1, journey: buy}]
+        journeys:
+          buy: [{request: availability, repeat: 19, think_time: 100ms}, {request: booking}]
+        faults: [{at: 5s, type: pause, target: store, duration: 4s}]
+        expect: {controls_on: {max_lost_journeys: 100000}}
+        variants:
+          - {name: give up, controls: "on"}
+          - name: refresh
+            controls: "on"
+            set:
+              populations:
+                - {name: people, share: 1, journey: buy, refreshes: 20, refresh_delay: 300ms}
+          - name: strict
+            controls: "on"
+            set:
+              expect: {controls_on: {max_lost_journeys: 0}}
+        """;
+    Path output = directory.resolve("output");
+
+    int exitStatus =
+        runCommand("run", writeScenario(yaml), "--simulate", "--scale=0.2", "--output=" + output);
+
+    JsonNode runs = new ObjectMapper().readTree(output.resolve("result.json").toFile()).get("runs");
+    assertThat(exitStatus).as(terminal.toString()).isOne();
+    assertThat(runs.findValuesAsText("rank"))
+        .as(terminal.toString())
+        .containsExactly("2", "1", "3");
+    assertThat(runs.at("/1/lost_journeys").asLong()).isZero();
+    assertThat(runs.at("/1/lost_requests").asLong())
+        .isGreaterThan(runs.at("/0/lost_requests").asLong());
+    for (JsonNode run : runs) {
+      JsonNode people = run.at("/populations/0");
+      assertThat(people.get("name").asText()).isEqualTo("people");
+      for (String key : List.of("request_count", "lost_requests", "lost_journeys", "seats_sold")) {
+        assertThat(people.get(key)).as(key).isEqualTo(run.get(key));
+      }
+      // The starts and the bound depend on no reply.
+      assertThat(people.get("journey_count")).isEqualTo(runs.at("/0/journey_count"));
+      assertThat(run.get("min_lost_requests")).isEqualTo(runs.at("/0/min_lost_requests"));
+      assertThat(run.get("min_lost_requests").asLong())
+          .isBetween(1L, run.get("lost_requests").asLong());
+    }
+    assertThat(terminal.toString())
+        .contains("Best: in 'refresh'", "strict: max_lost_journeys: The run had ");
+    assertThat(Files.readString(output.resolve("junit.xml")))
+        .contains("name=\"max_lost_journeys\"", "people: recovered; lost 0 of ");
+    assertThat(Files.readString(output.resolve("report.html")))
+        .contains("step 2, booking: reached (lost there)", "Completed journeys");
+  }
+
   private JsonNode readFirstRun() throws IOException {
     return new ObjectMapper()
         .readTree(directory.resolve("output/result.json").toFile())
