@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
@@ -17,10 +18,10 @@ import java.util.stream.LongStream;
  * so a node with room for all its keys holds them all, many of them expired.
  *
  * <p>A key read {@code r} times a second is within its TTL with probability {@code r * ttl / (1 + r
- * * ttl)}.
+ * * ttl)}. The reads of a journey count as one cluster, which begins as a single read would.
  */
 record CacheNodeSampler(
-    KeyDistribution distribution, double readRate, Scenario.Cache cache, RandomGenerator random) {
+    KeyDistribution distribution, ReadPattern reads, OpenJourneyReads openReads, Scenario.Cache cache, RandomGenerator random) {
   /** Returns the entries of the node that owns {@code ownKeys}, least recently read first. */
   WarmState sampleMostRecent(IntList ownKeys) {
     double[] idleSeconds = ownKeys.intStream().mapToDouble(this::sampleIdleSeconds).toArray();
@@ -50,11 +51,30 @@ record CacheNodeSampler(
   }
 
   private double sampleIdleSeconds(int key) {
-    return random.nextExponential() / getRate(key);
+    // The last reads of the clusters that have ended form a Poisson process.
+    return Math.min(
+        openReads.getIdleSeconds(key),
+        random.nextExponential() / (reads.clusterRate() * distribution.getProbability(key)));
   }
 
   private long sampleTtlNanos(int key, double idleSeconds, double evictionSeconds) {
-    double ttlSeconds = sampleTtlAtLastRead(getRate(key), evictionSeconds) - idleSeconds;
+    double rate = reads.getIndependentRate(distribution.getProbability(key));
+    double spanSeconds =
+        idleSeconds == openReads.getIdleSeconds(key)
+            ? openReads.getSpanSeconds(key)
+            : sampleSpanSeconds();
+    double ttlAtLastRead = sampleTtlAtFirstRead(rate, evictionSeconds) - spanSeconds;
+    if (ttlAtLastRead < 0 && spanSeconds > 0) {
+      // The entry expired during the cluster, whose next read filled it again.
+      double lifetimeSeconds = cache.getEntryLifetime().toNanos() / 1e9;
+      ttlAtLastRead =
+          Math.min(
+              lifetimeSeconds,
+              lifetimeSeconds
+                  + ttlAtLastRead % (lifetimeSeconds + reads.meanGapSeconds() / 2)
+                  + reads.meanGapSeconds() / 2);
+    }
+    double ttlSeconds = ttlAtLastRead - idleSeconds;
     // How long ago an entry expired matters only within the staleness bound.
     return Math.max((long) (ttlSeconds * 1e9), -cache.maxStaleness().toNanos());
   }
@@ -63,7 +83,7 @@ record CacheNodeSampler(
    * A read either fills the entry or hits one of an earlier fill, which has since survived each gap
    * between reads that could have exceeded {@code evictionSeconds}.
    */
-  private double sampleTtlAtLastRead(double rate, double evictionSeconds) {
+  private double sampleTtlAtFirstRead(double rate, double evictionSeconds) {
     double lifetimeSeconds = cache.getEntryLifetime().toNanos() / 1e9;
     double evictionRate = Math.max(1e-12, rate * StrictMath.exp(-rate * evictionSeconds));
     double evictedShare = -StrictMath.expm1(-evictionRate * lifetimeSeconds);
@@ -73,7 +93,14 @@ record CacheNodeSampler(
         : lifetimeSeconds + StrictMath.log1p(-random.nextDouble() * evictedShare) / evictionRate;
   }
 
-  private double getRate(int key) {
-    return readRate * distribution.getProbability(key);
+  /** Returns the time from the first read of a random cluster to its last. */
+  private double sampleSpanSeconds() {
+    List<ReadPattern.Cluster> clusters = reads.clusters();
+    double remainingRate = clusters.size() == 1 ? 0 : random.nextDouble() * reads.clusterRate();
+    int index = 0;
+    while (index < clusters.size() - 1 && remainingRate >= clusters.get(index).rate()) {
+      remainingRate -= clusters.get(index++).rate();
+    }
+    return clusters.get(index).spanSeconds();
   }
 }

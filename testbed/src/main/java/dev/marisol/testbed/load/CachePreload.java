@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.services.availability.CacheLayout;
@@ -45,10 +46,12 @@ public final class CachePreload {
     topology = scenario.topology();
     layout = ServiceControls.createCacheLayout(settings);
     distribution = scenario.createKeyDistribution();
-    readRate =
-        scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
+    ReadPattern reads =
+        ReadPattern.fromScenario(scenario, scenario.workload().rateProfile().getRate(0));
+    readRate = reads.readRate();
     random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
-    sampleCacheTier(scenario.cache());
+    sampleCacheTier(
+ new CacheNodeSampler(distribution, reads, new OpenJourneyReads(scenario), scenario.cache(), random));
     boolean hasCopies = layout.controls().hasNearCache() || layout.countEdgeEntries() > 0;
     ttlNanosByKey = new long[hasCopies ? settings.inventory().countKeys() : 0];
     if (hasCopies) {
@@ -66,14 +69,13 @@ public final class CachePreload {
     return statesByNode.getOrDefault(nodeIndex, WarmState.EMPTY);
   }
 
-  private void sampleCacheTier(Scenario.Cache cache) {
-    CacheNodeSampler sampler = new CacheNodeSampler(distribution, readRate, cache, random);
+  private void sampleCacheTier(CacheNodeSampler sampler) {
     int nodeIndex = topology.getFirstIndex(Tier.CACHE);
     for (IntList keys :
         partitionKeys(topology.cacheNodes(), key -> Placement.getCacheNode(key, topology))) {
       statesByNode.put(
           nodeIndex++,
-          switch (cache.eviction()) {
+          switch (sampler.cache().eviction()) {
             case LRU -> sampler.sampleMostRecent(keys);
             case FREQUENCY ->
                 sampler.sampleMostFrequent(

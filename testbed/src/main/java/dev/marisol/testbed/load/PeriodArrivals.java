@@ -39,12 +39,9 @@ record PeriodArrivals(
     List<ArrivalStream> streams = new ArrayList<>();
     List<PopulationDraws> populations = new ArrayList<>();
     for (Population population : scenario.workload().populations()) {
-      long populationSeed = LoadSeeds.getPopulationSeed(seed, population);
-      PopulationDraws draws =
-          new PopulationDraws(scenario, population, populationSeed, maxJourneyDuration);
-      long startNanos = resumesJourneys ? -draws.getMaxDurationNanos() : 0;
+      PopulationDraws draws = new PopulationDraws(scenario, population, seed, maxJourneyDuration);
       ArrivalStream stream =
-          new ArrivalStream(sources, load.selectStarts(population), populationSeed, startNanos);
+          draws.createStarts(sources, load, resumesJourneys ? draws.getMaxDurationNanos() : 0);
       for (Arrival start = stream.findNext(0); start != null; start = stream.findNext(0)) {
         resumeJourney(draws, draws.createRider(start), schedule);
       }
@@ -59,8 +56,7 @@ record PeriodArrivals(
       PopulationDraws draws, RiderState rider, RiderSchedule schedule) {
     rider.isResumed = true;
     while (rider.dueNanos < 0 && rider.requestIndex < draws.countRequests() - 1) {
-      rider.dueNanos += draws.drawThinkTimeNanos(rider);
-      rider.requestIndex++;
+      draws.skipRequest(rider);
     }
     if (rider.dueNanos >= 0) {
       schedule.addRider(rider);

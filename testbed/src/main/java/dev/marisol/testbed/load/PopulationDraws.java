@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.testbed.scenario.Journey;
 import dev.marisol.testbed.scenario.Population;
@@ -42,9 +43,9 @@ final class PopulationDraws {
   private final double timeFactor;
 
   /** Creates the draws of journeys whose think times are shortened to fit {@code maxDuration}. */
-  PopulationDraws(Scenario scenario, Population population, long seed, Duration maxDuration) {
+  PopulationDraws(Scenario scenario, Population population, long periodSeed, Duration maxDuration) {
     this.population = population;
-    this.seed = seed;
+    seed = LoadSeeds.getPopulationSeed(periodSeed, population);
     riderCount = scenario.workload().riders();
     seatCount = scenario.inventory().seats();
     Journey journey = population.journey();
@@ -86,14 +87,14 @@ final class PopulationDraws {
     return journey == null ? 0 : (long) (timeFactor * (double) journey.getMaxDuration().toNanos());
   }
 
-  /** Returns the id of the journey that {@code start} of this population's stream begins. */
-  long createJourneyId(Arrival start) {
-    return start.requestId() * Population.MAX_COUNT + population.index();
+  /** Returns this population's part of {@code load}, from {@code leadNanos} before time zero. */
+  ArrivalStream createStarts(ArrivalSources sources, OfferedLoad load, long leadNanos) {
+    return new ArrivalStream(sources, load.selectStarts(population), seed, -leadNanos);
   }
 
   RiderState createRider(Arrival start) {
     RiderState rider = new RiderState();
-    rider.journeyId = createJourneyId(start);
+    rider.journeyId = start.requestId() * Population.MAX_COUNT + population.index();
     rider.dueNanos = start.timeNanos();
     rider.key = start.key();
     rider.gateway = start.gateway();
@@ -141,6 +142,12 @@ final class PopulationDraws {
     long nanos =
         minNanos + drawIndex(rider, THINK_TIME_STREAM + rider.requestIndex, rangeNanos + 1);
     return (long) (timeFactor * (double) nanos);
+  }
+
+  /** Advances {@code rider} as if its current request were answered at once. */
+  void skipRequest(RiderState rider) {
+    rider.dueNanos += drawThinkTimeNanos(rider);
+    rider.requestIndex++;
   }
 
   /** Returns 0.5 to 1.5 times {@code refresh_delay}. */

@@ -10,7 +10,7 @@ final class RiderState {
   /** The value of {@link #waitStartNanos} outside the waiting room. */
   static final long NOT_WAITING = Long.MIN_VALUE;
 
-  /** Unique among all populations and generators; see {@link PopulationDraws#createJourneyId}. */
+  /** Unique among all populations and generators; see {@link PopulationDraws#createRider}. */
   long journeyId;
 
   /** The scheduled time of the next request. */

@@ -11,7 +11,7 @@ import java.util.function.IntToDoubleFunction;
  * probability is capped by Che's approximation for LRU, {@code 1 - exp(-rC)}, with the
  * characteristic time {@code C} at which the cache is exactly full. With eviction by frequency, a
  * key is resident with probability {@code 1 - exp(-(rC)^4)}: a threshold on its rate, blurred by
- * the noise of its count.
+ * the noise of its count. With journeys, {@code r} is {@link ReadPattern#getIndependentRate}.
  */
 public final class CacheModel {
   private static final int BISECTION_STEPS = 24;
@@ -19,7 +19,7 @@ public final class CacheModel {
 
   private final IntToDoubleFunction probabilityOfKey;
   private final int keyCount;
-  private final double readRate;
+  private final ReadPattern reads;
   private final double lifetimeSeconds;
   private final Eviction eviction;
   private final double characteristicSeconds;
@@ -28,7 +28,7 @@ public final class CacheModel {
   public CacheModel(Scenario scenario, double requestRate) {
     probabilityOfKey = scenario.createKeyDistribution()::getProbability;
     keyCount = scenario.inventory().countKeys();
-    readRate = requestRate * (1 - scenario.workload().bookingShare());
+    reads = ReadPattern.fromScenario(scenario, requestRate);
     lifetimeSeconds = scenario.cache().getEntryLifetime().toNanos() / 1e9;
     eviction = scenario.cache().eviction();
     characteristicSeconds =
@@ -36,20 +36,28 @@ public final class CacheModel {
             (double) scenario.cache().maxEntries() * scenario.topology().cacheNodes());
   }
 
-  /** Returns the probability that {@code key} is cached at a random time. */
-  public double getPresenceProbability(int key) {
-    return getPresenceProbability(key, characteristicSeconds);
+  /** Returns the probability that a read of {@code key} is a hit. */
+  public double getHitProbability(int key) {
+    double presence = getPresenceProbability(key, characteristicSeconds);
+    double keyRate = getReadRate(key);
+    double repeatShare = keyRate == 0 ? 0 : 1 - reads.getIndependentRate(probabilityOfKey.applyAsDouble(key)) / keyRate;
+    // Eviction by frequency does not admit a rare key, so its repeated reads miss too.
+    double admission =
+        eviction == Eviction.FREQUENCY
+            ? getResidentProbability(keyRate * characteristicSeconds)
+            : 1;
+    return presence + (admission - presence) * repeatShare;
   }
 
   public double computeHitRatio() {
-    return sumOverKeys(key -> probabilityOfKey.applyAsDouble(key) * getPresenceProbability(key));
+    return sumOverKeys(key -> probabilityOfKey.applyAsDouble(key) * getHitProbability(key));
   }
 
   private double getPresenceProbability(int key, double evictionSeconds) {
-    double keyRate = readRate * probabilityOfKey.applyAsDouble(key);
+    double keyRate = reads.getIndependentRate(probabilityOfKey.applyAsDouble(key));
     double unexpired = keyRate * lifetimeSeconds / (1 + keyRate * lifetimeSeconds);
     if (eviction == Eviction.FREQUENCY) {
-      return unexpired * getResidentProbability(keyRate * evictionSeconds);
+      return unexpired * getResidentProbability(getReadRate(key) * evictionSeconds);
     }
     return evictionSeconds >= lifetimeSeconds
         ? unexpired
@@ -85,9 +93,12 @@ public final class CacheModel {
             switch (eviction) {
               case LRU -> getPresenceProbability(key, evictionSeconds);
               case FREQUENCY ->
-                  getResidentProbability(
-                      readRate * probabilityOfKey.applyAsDouble(key) * evictionSeconds);
+                  getResidentProbability(getReadRate(key) * evictionSeconds);
             });
+  }
+
+  private double getReadRate(int key) {
+    return reads.readRate() * probabilityOfKey.applyAsDouble(key);
   }
 
   private static double getResidentProbability(double readCount) {

@@ -27,7 +27,7 @@ public record Prediction(
     for (int key = 0; key < scenario.inventory().countKeys(); key++) {
       double queriesPerRequest =
           (1 - readShare) * scenario.store().costs().bookingCost()
-              + readShare * (1 - cache.getPresenceProbability(key));
+              + readShare * (1 - cache.getHitProbability(key));
       queryRates[Placement.getShard(key, scenario.topology())] +=
           rate * keys.getProbability(key) * queriesPerRequest;
     }

@@ -1,0 +1,93 @@
+package dev.marisol.testbed.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How the reads of a healthy run cluster. A journey reads one key several times, so it fills a
+ * cache less often than as many independent reads would. Rates are per second, over all keys.
+ *
+ * @param clusterRate the rate of single reads, and of journeys that have a read
+ * @param loneFillRate the rate of fills if no two clusters had the same key
+ * @param meanGapSeconds the mean time between two reads of one journey
+ * @param clusters the kinds of cluster
+ */
+public record ReadPattern(
+    double readRate,
+    double clusterRate,
+    double loneFillRate,
+    double meanGapSeconds,
+    List<Cluster> clusters) {
+
+  /** The reads of one population. {@code spanSeconds} is from a journey's first to its last. */
+  public record Cluster(double rate, double spanSeconds) {}
+
+  /** Returns the pattern of {@code scenario} at {@code requestRate}, bookings included. */
+  public static ReadPattern fromScenario(Scenario scenario, double requestRate) {
+    double readRate = requestRate * (1 - scenario.workload().bookingShare());
+    if (!scenario.workload().hasJourneys()) {
+      return new ReadPattern(readRate, readRate, readRate, 0, List.of(new Cluster(readRate, 0)));
+    }
+    double lifetimeSeconds = scenario.cache().getEntryLifetime().toNanos() / 1e9;
+    List<Cluster> clusters = new ArrayList<>();
+    double loneFillRate = 0;
+    double gapRate = 0;
+    for (Population population : scenario.workload().populations()) {
+      Journey journey = population.journey();
+      List<Double> times = journey == null ? List.of(0.0) : listReadSeconds(journey);
+      if (!times.isEmpty()) {
+        double rate =
+            requestRate * population.share() * (1 - population.bookingShare()) / times.size();
+        clusters.add(new Cluster(rate, times.get(times.size() - 1) - times.get(0)));
+        loneFillRate += rate * countFills(times, lifetimeSeconds);
+        gapRate += rate * (times.size() - 1);
+      }
+    }
+    double openCount = clusters.stream().mapToDouble(each -> each.rate * each.spanSeconds).sum();
+    return new ReadPattern(
+        readRate,
+        clusters.stream().mapToDouble(Cluster::rate).sum(),
+        loneFillRate,
+        gapRate == 0 ? 0 : openCount / gapRate,
+        List.copyOf(clusters));
+  }
+
+  /**
+   * Returns the rate of independent reads that would fill a key of {@code probability} as often as
+   * its reads do. That is the inverse of the mean wait from an expiry to the next read. Within one
+   * gap every read can end the wait. If none has come by then, no journey is in progress, and the
+   * wait ends with a new cluster.
+   */
+  public double getIndependentRate(double probability) {
+    if (loneFillRate == readRate || probability == 0) {
+      return readRate * probability;
+    }
+    double gapShare = -StrictMath.expm1(-readRate * probability * meanGapSeconds);
+    return probability / (gapShare / readRate + (1 - gapShare) / loneFillRate);
+  }
+
+  /** Returns the time of each read of {@code journey}, with mean think times. */
+  private static List<Double> listReadSeconds(Journey journey) {
+    List<Double> times = new ArrayList<>();
+    double seconds = 0;
+    for (Journey.Step step : journey.listRequests()) {
+      if (!step.critical()) {
+        times.add(seconds);
+      }
+      seconds += step.getMeanThinkTime().toNanos() / 1e9;
+    }
+    return times;
+  }
+
+  private static int countFills(List<Double> readSeconds, double lifetimeSeconds) {
+    int count = 0;
+    double expirySeconds = 0;
+    for (double seconds : readSeconds) {
+      if (seconds >= expirySeconds) {
+        count++;
+        expirySeconds = seconds + lifetimeSeconds;
+      }
+    }
+    return count;
+  }
+}
