@@ -92,7 +92,8 @@ public final class JvmCommand {
 
   /** Returns the command that starts a load generator whose collector does not pause. */
   public static List<String> buildGeneratorCommand(Class<?> mainClass, int loopCount) {
-    return buildGeneratorCommand(mainClass, loopCount, /* expectsLargeCollapse= */ false);
+    return buildGeneratorCommand(
+        mainClass, loopCount, /* expectsLargeCollapse= */ false, /* journeyBytes= */ 0);
   }
 
   /**
@@ -100,18 +101,21 @@ public final class JvmCommand {
    *
    * @param expectsLargeCollapse whether to accept short pauses, which add to recorded latencies, in
    *     order to keep the schedule with many open requests
+   * @param journeyBytes the memory of the riders who are between two requests
    */
   public static List<String> buildGeneratorCommand(
-      Class<?> mainClass, int loopCount, boolean expectsLargeCollapse) {
+      Class<?> mainClass, int loopCount, boolean expectsLargeCollapse, long journeyBytes) {
     JvmProfile profile =
         expectsLargeCollapse ? JvmProfile.COLLAPSING_GENERATOR : JvmProfile.LARGE_HEAP;
     List<String> options = new ArrayList<>(profile.listOptions());
     // Page faults on the sending thread would put the generator behind its schedule.
-    String heapSize = 640 * loopCount + "m";
+    String heapSize = (640L * loopCount + (journeyBytes >> 20)) + "m";
     options.addAll(
         List.of("-Xms" + heapSize, "-XX:SoftMaxHeapSize=" + heapSize, "-XX:+AlwaysPreTouch"));
     options.addAll(
-        List.of("-Xmx" + 2 * loopCount + "g", "-XX:ActiveProcessorCount=" + 2 * loopCount));
+        List.of(
+            "-Xmx" + (2048L * loopCount + 2 * (journeyBytes >> 20)) + "m",
+            "-XX:ActiveProcessorCount=" + 2 * loopCount));
     return buildCommand(options, mainClass);
   }
 

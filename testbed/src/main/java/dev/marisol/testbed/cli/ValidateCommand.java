@@ -3,7 +3,9 @@ package dev.marisol.testbed.cli;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.MachineSizing;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.OversizedScenarioException;
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
@@ -94,7 +96,25 @@ final class ValidateCommand implements Callable<Integer> {
     printSchedule(scenario, out);
   }
 
+  private static void printPopulation(Scenario scenario, Population population, PrintWriter out) {
+    OfferedLoad starts = OfferedLoad.fromScenario(scenario).selectStarts(population);
+    double startRate = starts.getLevel(scenario.getFirstFaultTime().toNanos() - 1).rate();
+    int requestCount = population.countRequestsPerStart();
+    out.printf(
+        "  population         %s: %,.0f requests/s", population.name(), startRate * requestCount);
+    if (starts.getPeakRate() > startRate) {
+      out.printf(" (peak %,.0f)", starts.getPeakRate() * requestCount);
+    }
+    if (population.journey() != null) {
+      out.printf(
+          ", %,.1f journeys/s, %,.0f in progress",
+          startRate, population.countOpenJourneys(startRate));
+    }
+    out.println();
+  }
+
   private static void printSchedule(Scenario scenario, PrintWriter out) {
+    scenario.workload().populations().forEach(each -> printPopulation(scenario, each, out));
     out.printf(
         "  measured period    %s%n",
         Durations.format(scenario.getMeasuredDuration(scenario.getTriggerEnd())));

@@ -16,6 +16,7 @@ import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Machine;
+import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.service.ServiceUnderTest;
@@ -159,7 +160,9 @@ final class ProcessLoad implements LoadControl {
             JvmCommand.buildGeneratorCommand(
                 GeneratorMain.class,
                 launch.partition().countLoops(scenario, launch.controls()),
-                expectsLargeCollapse(launch.controls())));
+                expectsLargeCollapse(launch.controls()),
+                ResourceEstimate.estimateJourneyBytes(scenario)
+                    / launch.partition().generatorCount()));
     generators.add(generator);
     generator.readEvents(
         GeneratorProtocol.EVENTS::decode,

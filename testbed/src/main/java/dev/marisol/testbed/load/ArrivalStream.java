@@ -52,6 +52,11 @@ final class ArrivalStream {
     replaceSources();
   }
 
+  /** Returns the time before which the stream has no further arrival. */
+  long getPositionNanos() {
+    return sliceStartNanos;
+  }
+
   /**
    * Returns the next arrival, or null if there is none before {@code horizonNanos}. The result may
    * be up to a millisecond past the horizon.

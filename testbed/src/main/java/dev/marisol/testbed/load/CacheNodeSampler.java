@@ -1,8 +1,8 @@
 package dev.marisol.testbed.load;
 
-import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.testbed.scenario.KeyDistribution;
+import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,7 +21,11 @@ import java.util.stream.LongStream;
  * * ttl)}. The reads of a journey count as one cluster, which begins as a single read would.
  */
 record CacheNodeSampler(
-    KeyDistribution distribution, ReadPattern reads, OpenJourneyReads openReads, Scenario.Cache cache, RandomGenerator random) {
+    KeyDistribution distribution,
+    ReadPattern reads,
+    OpenJourneyReads openReads,
+    Scenario.Cache cache,
+    RandomGenerator random) {
   /** Returns the entries of the node that owns {@code ownKeys}, least recently read first. */
   WarmState sampleMostRecent(IntList ownKeys) {
     double[] idleSeconds = ownKeys.intStream().mapToDouble(this::sampleIdleSeconds).toArray();

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.load;
 
-import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.services.availability.CacheLayout;
@@ -13,6 +12,7 @@ import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
+import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -51,7 +51,8 @@ public final class CachePreload {
     readRate = reads.readRate();
     random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
     sampleCacheTier(
- new CacheNodeSampler(distribution, reads, new OpenJourneyReads(scenario), scenario.cache(), random));
+        new CacheNodeSampler(
+            distribution, reads, new OpenJourneyReads(scenario), scenario.cache(), random));
     boolean hasCopies = layout.controls().hasNearCache() || layout.countEdgeEntries() > 0;
     ttlNanosByKey = new long[hasCopies ? settings.inventory().countKeys() : 0];
     if (hasCopies) {

@@ -210,6 +210,7 @@ final class JourneyEngine {
     private final long clientId;
     private final long requestId;
     private final int stepIndex;
+    private final boolean isAfterOrigin;
     private final @Nullable String ticket;
 
     /** Null until an attempt is answered. */
@@ -223,6 +224,7 @@ final class JourneyEngine {
       this.clientId = clientId;
       this.requestId = requestId;
       stepIndex = getDraws(rider).getStepIndex(rider);
+      isAfterOrigin = rider.dueNanos >= 0;
       ticket = rider.ticket;
     }
 
@@ -248,13 +250,15 @@ final class JourneyEngine {
       if (received != null) {
         queued = received;
       }
-      history.writeSender(
-          new Sender(
-              population.index(),
-              isRecorded(rider) ? rider.journeyId : Sender.NO_JOURNEY,
-              stepIndex,
-              outcome.isAnswer() && !isStepAnswered(),
-              received != null));
+      if (isAfterOrigin) {
+        history.writeSender(
+            new Sender(
+                population.index(),
+                isRecorded(rider) ? rider.journeyId : Sender.NO_JOURNEY,
+                stepIndex,
+                outcome.isAnswer() && !isStepAnswered(),
+                received != null));
+      }
       return received != null;
     }
 

@@ -60,8 +60,7 @@ interface JourneyScript {
 
   /**
    * Returns whether a journey can begin at any step. If so, the journeys that would be in progress
-   * at time zero begin there. If not, they begin at their first step, so that the rate rises to its
-   * steady value over the length of a journey, unless the period has a lead-in.
+   * at time zero begin there. If not, their earlier requests are really sent, before the run.
    */
   boolean canSkipSteps();
 }

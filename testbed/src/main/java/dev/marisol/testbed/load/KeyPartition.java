@@ -45,6 +45,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** After a switch, a second's worth of open attempts is refused, retried and answered at once. */
   private static final double RESCUE_RATE_PER_GENERATOR = 12_500;
 
+  /** The retries of each request for which the rates above leave room. */
+  private static final int USUAL_RETRY_COUNT = 3;
+
   private static final int MAX_LIGHT_GENERATOR_COUNT = 4;
 
   /** Ordinary skew gives a generator up to this much more than an even share. */
@@ -70,6 +73,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
           1,
           (int) Math.ceil(peakRate * countAttempts(scenario) / HTTP1_ATTEMPT_RATE_PER_GENERATOR));
     }
+    peakRate += sumExtraRetryRates(scenario);
     int lightCount = Math.max(1, (int) Math.ceil(peakRate / LIGHT_RATE_PER_GENERATOR));
     if (scenario.switchesControls(controls)) {
       double nominalRate = scenario.workload().rateProfile().getMaxRate();
@@ -79,7 +83,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
       return lightCount;
     }
     boolean isDense =
-        hostCount == 1 && controls.equals(ControlSet.ON) && scenario.rider().cooperative();
+        hostCount == 1
+            && controls.equals(ControlSet.ON)
+            && scenario.listRiders().stream().allMatch(Scenario.Rider::cooperative);
     return Math.max(
         Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT),
         (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
@@ -115,8 +121,22 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     return Math.max(1, (int) Math.ceil(peakRate / ratePerLoop - TOLERATED_EXCESS));
   }
 
+  /** Returns the request rate that costs as much as the retries of bots beyond the usual count. */
+  private static double sumExtraRetryRates(Scenario scenario) {
+    OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    return scenario.workload().populations().stream()
+        .filter(population -> !population.rider().cooperative())
+        .mapToDouble(
+            population ->
+                load.selectStarts(population).getPeakRate()
+                    * population.countRequestsPerStart()
+                    * Math.max(0, population.rider().calls().retries() - USUAL_RETRY_COUNT)
+                    / (USUAL_RETRY_COUNT + 1))
+        .sum();
+  }
+
   /** Returns the attempts of a request to size for. The bounds keep the process count sane. */
   private static int countAttempts(Scenario scenario) {
-    return 1 + Math.min(Math.max(scenario.rider().calls().retries(), 3), 7);
+    return 1 + Math.min(Math.max(scenario.summarizeRiderRetries().getMax(), USUAL_RETRY_COUNT), 7);
   }
 }

@@ -9,6 +9,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.load.PeriodArrivals.EarlyStarts;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -108,7 +109,7 @@ public final class LoadGenerator {
             OfferedLoad.fromScenario(scenario),
             LoadSeeds.getArrivalSeed(scenario),
             ChronoUnit.FOREVER.getDuration(),
-            measuredScript.canSkipSteps());
+            measuredScript.canSkipSteps() ? EarlyStarts.RESUMED : EarlyStarts.SENT);
   }
 
   /** Sends {@code warmUp}. {@code onFinished} runs when none of its attempts is open. */
@@ -124,7 +125,7 @@ public final class LoadGenerator {
             load,
             LoadSeeds.getWarmUpSeed(scenario, warmUpCount),
             MAX_WARM_UP_JOURNEY_DURATION,
-            script.canSkipSteps());
+            script.canSkipSteps() ? EarlyStarts.RESUMED : EarlyStarts.OMITTED);
     long originNanos = loop.nanoTime();
     LoadPeriod period =
         new LoadPeriod(
@@ -149,7 +150,12 @@ public final class LoadGenerator {
         });
   }
 
-  /** Starts the recorded arrivals, with time zero at {@code originNanos}. */
+  /** Returns how long before time zero the generators of {@code scenario} begin to send. */
+  public static Duration getLeadIn(Scenario scenario) {
+    return scenario.service() == null ? Duration.ZERO : scenario.workload().getMaxJourneyDuration();
+  }
+
+  /** Starts the recorded arrivals. {@code originNanos} must be at least {@link #getLeadIn} away. */
   public void startMeasuring(long originNanos) {
     measuredPeriod =
         new LoadPeriod(context, measuredArrivals, measuredScript, history, originNanos);

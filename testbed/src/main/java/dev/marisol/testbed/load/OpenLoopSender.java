@@ -41,7 +41,7 @@ final class OpenLoopSender {
   }
 
   void start() {
-    loop.schedule(Math.max(0, originNanos - loop.nanoTime()), sendTask);
+    loop.schedule(Math.max(0, originNanos + stream.getPositionNanos() - loop.nanoTime()), sendTask);
   }
 
   /**

@@ -17,21 +17,34 @@ import java.util.List;
 record PeriodArrivals(
     List<ArrivalStream> streams, List<PopulationDraws> populations, RiderSchedule schedule) {
 
+  /** What becomes of the journeys that would start before time zero. */
+  enum EarlyStarts {
+    /** Each begins after time zero, at the request that its think times give. */
+    RESUMED,
+
+    /** They are sent on time, and their requests before time zero are not recorded. */
+    SENT,
+
+    OMITTED
+  }
+
   /**
    * Creates the arrivals of {@code load}. With many riders this takes seconds.
    *
    * @param maxJourneyDuration a longer journey has its think times shortened in proportion
-   * @param resumesJourneys whether the period starts with the journeys that a healthy chain would
-   *     have in progress, each at the step that its think times give
    */
   static PeriodArrivals create(
       ArrivalSources sources,
       OfferedLoad load,
       long seed,
       Duration maxJourneyDuration,
-      boolean resumesJourneys) {
+      EarlyStarts earlyStarts) {
     Scenario scenario = sources.getScenario();
-    RiderSchedule schedule = new RiderSchedule(0);
+    RiderSchedule schedule =
+        new RiderSchedule(
+            earlyStarts == EarlyStarts.SENT
+                ? -scenario.workload().getMaxJourneyDuration().toNanos()
+                : 0);
     if (scenario.workload().populations().isEmpty()) {
       return new PeriodArrivals(
           List.of(new ArrivalStream(sources, load, seed)), List.of(), schedule);
@@ -41,9 +54,12 @@ record PeriodArrivals(
     for (Population population : scenario.workload().populations()) {
       PopulationDraws draws = new PopulationDraws(scenario, population, seed, maxJourneyDuration);
       ArrivalStream stream =
-          draws.createStarts(sources, load, resumesJourneys ? draws.getMaxDurationNanos() : 0);
-      for (Arrival start = stream.findNext(0); start != null; start = stream.findNext(0)) {
-        resumeJourney(draws, draws.createRider(start), schedule);
+          draws.createStarts(
+              sources, load, earlyStarts == EarlyStarts.OMITTED ? 0 : draws.getMaxDurationNanos());
+      if (earlyStarts == EarlyStarts.RESUMED) {
+        for (Arrival start = stream.findNext(0); start != null; start = stream.findNext(0)) {
+          resumeJourney(draws, draws.createRider(start), schedule);
+        }
       }
       streams.add(stream);
       populations.add(draws);
@@ -54,7 +70,6 @@ record PeriodArrivals(
   /** Skips the requests of {@code rider} before time zero, and schedules the next if it has one. */
   private static void resumeJourney(
       PopulationDraws draws, RiderState rider, RiderSchedule schedule) {
-    rider.isResumed = true;
     while (rider.dueNanos < 0 && rider.requestIndex < draws.countRequests() - 1) {
       draws.skipRequest(rider);
     }

@@ -1,8 +1,8 @@
 package dev.marisol.testbed.load;
 
-import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
@@ -96,6 +96,7 @@ final class PopulationDraws {
     RiderState rider = new RiderState();
     rider.journeyId = start.requestId() * Population.MAX_COUNT + population.index();
     rider.dueNanos = start.timeNanos();
+    rider.isResumed = start.timeNanos() < 0;
     rider.key = start.key();
     rider.gateway = start.gateway();
     rider.isSingleBooking = start.booking();

@@ -89,9 +89,10 @@ final class RiderClient {
 
   /** Sends a request. {@code observer} is null in a scenario without populations. */
   void sendRequest(Arrival arrival, Message message, @Nullable RequestObserver observer) {
-    requestCount++;
+    // A request before time zero only brings a journey to its step. It is not counted or recorded.
+    requestCount += arrival.timeNanos() < 0 ? 0 : 1;
     openRequestCount++;
-    earlyPendingCount += arrival.timeNanos() < earlyEndNanos ? 1 : 0;
+    earlyPendingCount += arrival.timeNanos() >= 0 && arrival.timeNanos() < earlyEndNanos ? 1 : 0;
     new OpenRequest(arrival, message, observer).sendAttempt();
   }
 
@@ -327,8 +328,10 @@ final class RiderClient {
                 gateway,
                 outcome,
                 route);
-        recorder.recordAttempt(arrival, message, ended, reply);
-        countOutcome(ended);
+        if (arrival.timeNanos() >= 0) {
+          recorder.recordAttempt(arrival, message, ended, reply);
+          countOutcome(ended);
+        }
         if (last) {
           openRequestCount--;
         } else {

@@ -66,10 +66,6 @@ final class RiderSchedule {
     Arrays.fill(firstRowByBucket, NO_ROW);
   }
 
-  int size() {
-    return usedRowCount + imminentRiders.size();
-  }
-
   /** Returns the number of rows that exist, which is the highest number that was ever in use. */
   int countAllocatedRows() {
     return allocatedRowCount;

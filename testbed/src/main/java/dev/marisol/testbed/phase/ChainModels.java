@@ -80,7 +80,6 @@ public final class ChainModels {
       long startupNanos,
       Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
-    Scenario.Calls rider = scenario.rider().calls();
     boolean hasGatewayCaches = hasGatewayCaches(scenario, controls);
     return new ChainModel(
         scenario.inventory().days(),
@@ -89,15 +88,21 @@ public final class ChainModels {
         hasGatewayCaches ? UncommonKeys.findKeys(scenario).toByteArray() : new byte[0],
         faultLagNanos,
         startupNanos,
-        Math.min(
-            rider.timeout().toNanos(),
-            rider.retries()
-                * (rider.backoff().getMaxDelayNanos(rider.retries()) + 2 * faultLagNanos)),
+        scenario.listRiders().stream()
+            .mapToLong(rider -> computeRetrySpanNanos(rider.calls(), faultLagNanos))
+            .max()
+            .orElseThrow(),
         Arrays.stream(Tier.values())
             .map(
                 tier -> describeCosts(tier, settings.getStage(tier).costs(), cpuOfTier.apply(tier)))
             .toList(),
         scenario.faults().stream().map(ChainModels::describeFault).toList());
+  }
+
+  private static long computeRetrySpanNanos(Scenario.Calls calls, long faultLagNanos) {
+    return Math.min(
+        calls.timeout().toNanos(),
+        calls.retries() * (calls.backoff().getMaxDelayNanos(calls.retries()) + 2 * faultLagNanos));
   }
 
   /** Near caches start with copies of the cache tier's keys, so only that tier counts. */

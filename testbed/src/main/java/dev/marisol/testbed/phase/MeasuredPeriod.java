@@ -3,6 +3,7 @@ package dev.marisol.testbed.phase;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.load.LoadGenerator;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
@@ -53,7 +54,13 @@ final class MeasuredPeriod {
     this.controls = controls;
 
     originNanos =
-        context.hosts().findOriginNanos().orElse(context.loop().nanoTime() + START_DELAY_NANOS);
+        context
+            .hosts()
+            .findOriginNanos()
+            .orElse(
+                context.loop().nanoTime()
+                    + START_DELAY_NANOS
+                    + LoadGenerator.getLeadIn(scenario).toNanos());
     progress = new ProgressReporter(scenario, context, system, listener);
   }
 

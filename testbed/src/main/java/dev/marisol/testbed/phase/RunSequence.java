@@ -6,6 +6,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,13 +38,12 @@ public record RunSequence(
    * Returns a bound on any phase, which allows for all of a rider's attempts and for full queues.
    */
   public static Duration getStepTimeout(Scenario scenario) {
-    Scenario.Calls calls = scenario.rider().calls();
     return MIN_STEP_TIMEOUT
         .plus(
-            calls
-                .timeout()
-                .plusNanos(calls.backoff().getMaxDelayNanos(calls.retries()))
-                .multipliedBy(calls.retries() + 1L))
+            Collections.max(
+                scenario.listRiders().stream()
+                    .map(rider -> rider.calls().getMaxDuration())
+                    .toList()))
         .plus(scenario.gateway().queueTimeout())
         .plus(scenario.booking().queueTimeout());
   }

@@ -27,7 +27,7 @@ final class UncommonKeys {
     long entryCount =
         Math.min(
                 scenario.topology().countSlots(Tier.GATEWAY),
-                scenario.rider().calls().retries() + 1L)
+                scenario.summarizeRiderRetries().getMax() + 1L)
             * settings.gatewayStage().eventLoopCount()
             * scenario.topology().cells()
             * ServiceControls.createCacheLayout(settings).countEdgeEntries();

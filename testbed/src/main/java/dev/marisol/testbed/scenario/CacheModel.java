@@ -40,7 +40,10 @@ public final class CacheModel {
   public double getHitProbability(int key) {
     double presence = getPresenceProbability(key, characteristicSeconds);
     double keyRate = getReadRate(key);
-    double repeatShare = keyRate == 0 ? 0 : 1 - reads.getIndependentRate(probabilityOfKey.applyAsDouble(key)) / keyRate;
+    double repeatShare =
+        keyRate == 0
+            ? 0
+            : 1 - reads.getIndependentRate(probabilityOfKey.applyAsDouble(key)) / keyRate;
     // Eviction by frequency does not admit a rare key, so its repeated reads miss too.
     double admission =
         eviction == Eviction.FREQUENCY
@@ -92,8 +95,7 @@ public final class CacheModel {
         key ->
             switch (eviction) {
               case LRU -> getPresenceProbability(key, evictionSeconds);
-              case FREQUENCY ->
-                  getResidentProbability(getReadRate(key) * evictionSeconds);
+              case FREQUENCY -> getResidentProbability(getReadRate(key) * evictionSeconds);
             });
   }
 

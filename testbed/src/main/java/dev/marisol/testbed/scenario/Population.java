@@ -40,6 +40,11 @@ public record Population(
     PER_REQUEST
   }
 
+  /** Returns the mean number of journeys in progress at {@code startRate}, by Little's law. */
+  public double countOpenJourneys(double startRate) {
+    return journey == null ? 0 : startRate * journey.getMeanDuration().toNanos() / 1e9;
+  }
+
   /** Returns the number of requests that one start causes in a healthy run. */
   public int countRequestsPerStart() {
     return journey == null ? 1 : journey.countRequests();

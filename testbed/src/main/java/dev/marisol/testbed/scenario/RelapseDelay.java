@@ -41,7 +41,13 @@ final class RelapseDelay {
       return Duration.ZERO;
     }
     Duration lowRateEnd = findEndOfLowRate(scenario.workload().rateProfile(), minEnd);
+    // A fault ends journeys or delays them, so the load differs for one journey's length after it.
+    Duration journeyLag =
+        scenario.faults().isEmpty() && lowRateEnd.isZero()
+            ? Duration.ZERO
+            : scenario.workload().getMaxJourneyDuration();
     if (lowRateEnd.isZero()
+        && journeyLag.isZero()
         && scenario.actions().isEmpty()
         && scenario.autoscalers().isEmpty()
         && !hasEasedRefill(scenario)) {
@@ -51,6 +57,7 @@ final class RelapseDelay {
     Duration lastChange = Collections.max(List.of(windowStart, lowRateEnd));
     return lastChange
         .minus(windowStart)
+        .plus(journeyLag)
         .plus(getMaxAutoscalerLag(scenario))
         .plus(getMaxEntryLifetime(scenario));
   }

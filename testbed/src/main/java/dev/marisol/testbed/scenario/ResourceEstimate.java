@@ -56,6 +56,19 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
 
   private static final long STORM_BYTES_PER_REQUEST_RATE = 550_000;
 
+  /** A row of the generators' schedule, and room for the garbage collector. */
+  private static final long BYTES_PER_OPEN_JOURNEY = 64;
+
+  /** Returns the memory that all generators need for the riders between two requests. */
+  public static long estimateJourneyBytes(Scenario scenario) {
+    OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    return Math.round(
+        BYTES_PER_OPEN_JOURNEY
+            * scenario.workload().populations().stream()
+                .mapToDouble(each -> each.countOpenJourneys(load.selectStarts(each).getPeakRate()))
+                .sum());
+  }
+
   public static ResourceEstimate of(Scenario scenario) {
     return estimateResources(scenario, scenario.workload().rateProfile().getMaxRate());
   }
@@ -105,6 +118,7 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
         busyCores / MAX_CPU_UTILIZATION,
         processBytes,
         processBytes
+            + estimateJourneyBytes(scenario)
             + Math.round(
                 rate * openBytes
                     + Math.max(garbageBytes, stormRate * STORM_BYTES_PER_REQUEST_RATE)));

@@ -12,6 +12,7 @@ import dev.marisol.services.settings.Topology;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,6 +78,11 @@ public record Scenario(
 
   /** The calls that a layer makes to the next one; {@code timeout} is per attempt. */
   public record Calls(Duration timeout, int retries, Backoff backoff) {
+    /** Returns a bound on the time that all attempts of one call take. */
+    public Duration getMaxDuration() {
+      return timeout.plusNanos(backoff.getMaxDelayNanos(retries)).multipliedBy(retries + 1L);
+    }
+
     ChainSettings.Calls toSettings() {
       return new ChainSettings.Calls(timeout.toNanos(), retries, backoff);
     }
@@ -169,6 +175,11 @@ public record Scenario(
     return workload.populations().isEmpty()
         ? List.of(rider)
         : workload.populations().stream().map(Population::rider).toList();
+  }
+
+  /** Returns the number of retries of each of {@link #listRiders}. */
+  public IntSummaryStatistics summarizeRiderRetries() {
+    return listRiders().stream().mapToInt(each -> each.calls().retries()).summaryStatistics();
   }
 
   /** Returns the popularity of the keys before any day is released. */

@@ -175,6 +175,15 @@ public final class ScenarioDocument {
     if (path.startsWith("workload.rate_csv.") && !hasCsv) {
       throw field.createError("has no effect without workload.rate_csv.file");
     }
+    List<Field> populations = document.get("populations").readList();
+    if (path.equals("workload.booking_share")
+        && !populations.isEmpty()
+        && populations.stream()
+            .noneMatch(
+                each -> each.get("journey").isAbsent() && each.get("booking_share").isAbsent())) {
+      throw field.createError(
+          "has no effect while every population has a journey or its own booking_share");
+    }
     Field count = document.get("random_faults").get("count");
     if (path.startsWith("random_faults.")
         && !path.equals(count.path())

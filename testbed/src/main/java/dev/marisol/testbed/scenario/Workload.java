@@ -1,6 +1,9 @@
 package dev.marisol.testbed.scenario;
 
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The rider traffic, after scaling.
@@ -33,6 +36,16 @@ public record Workload(
     double sum =
         newPopulations.stream().mapToDouble(each -> each.share() * each.bookingShare()).sum();
     return new Workload(riders, rateProfile, Math.min(1, sum), trainSkew, daySkew, newPopulations);
+  }
+
+  /** Returns the longest time that the think times of any journey can add up to. */
+  public Duration getMaxJourneyDuration() {
+    return populations.stream()
+        .map(Population::journey)
+        .filter(Objects::nonNull)
+        .map(Journey::getMaxDuration)
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   /** Returns whether any population has a journey. */

@@ -96,9 +96,12 @@ public final class EarlyStop implements ProgressListener {
    */
   private boolean isCollapsed(RunProgress second) {
     double hitRatio = Double.isNaN(second.hitRatio()) ? 0 : second.hitRatio();
-    double queriesPerRequest = 1 - (1 - scenario.workload().bookingShare()) * hitRatio;
+    // In a collapse, journeys end before their bookings.
+    double bookingShare =
+        scenario.workload().hasJourneys() ? 0 : scenario.workload().bookingShare();
+    double queriesPerRequest = 1 - (1 - bookingShare) * hitRatio;
     int attemptsPerQuery =
-        (scenario.rider().calls().retries() + 1)
+        (scenario.summarizeRiderRetries().getMin() + 1)
             * (scenario.gateway().calls().retries() + 1)
             * (scenario.booking().calls().retries() + 1);
     double demand =

@@ -5,20 +5,30 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.ClientRequest;
 import dev.marisol.services.protocol.RiderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gateways that record each rider request and end it as a script says, a millisecond later. */
 final class ScriptedGateways {
   static final long LATENCY_NANOS = 1_000_000;
 
-  record Call(long timeNanos, int gateway, RiderRequest request, boolean retry) {}
+  /** {@code timeNanos} counts from {@link #originNanos}. An anonymous call has the client id 0. */
+  record Call(
+      long timeNanos,
+      int gateway,
+      RiderRequest request,
+      boolean retry,
+      long clientId,
+      @Nullable String ticket) {}
 
   final List<Call> calls = new ArrayList<>();
   BiConsumer<Call, ReplyHandler> script = failWith(CallFailure.TIMEOUT);
+  long originNanos;
   int maxOpenCount;
   private int openCount;
 
@@ -36,8 +46,17 @@ final class ScriptedGateways {
 
   private Caller createCaller(EventLoop loop, int gateway) {
     return (message, context, timeoutNanos, handler) -> {
-      if (message instanceof RiderRequest request) {
-        Call call = new Call(loop.nanoTime(), gateway, request, context.isRetry());
+      if (ClientRequest.removeClient(message) instanceof RiderRequest request) {
+        ClientRequest client =
+            message instanceof ClientRequest sent ? sent : new ClientRequest(request, 0, null);
+        Call call =
+            new Call(
+                loop.nanoTime() - originNanos,
+                gateway,
+                request,
+                context.isRetry(),
+                client.clientId(),
+                client.ticket());
         calls.add(call);
         maxOpenCount = Math.max(maxOpenCount, ++openCount);
         loop.schedule(

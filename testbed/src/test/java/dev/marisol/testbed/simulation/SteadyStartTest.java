@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testing.SlowSimulation;
@@ -61,6 +62,26 @@ class SteadyStartTest {
         .isCloseTo(off.get(Figure.STORE_UTILIZATION), within(0.02));
     assertThat(on.get(Figure.NEAR_CACHE_ENTRIES) / on.get(Figure.CACHE_ENTRIES))
         .isBetween(0.24, 0.25);
+  }
+
+  /** A preload that ignored the journeys in progress would give a hit ratio of about 60%. */
+  @ParameterizedTest
+  @ValueSource(strings = {"500ms", "{min: 2s, max: 10s}"})
+  void journeysHaveThePredictedHitRatioEarlyAndLate(String thinkTime) throws Exception {
+    for (String triggerTime : List.of("3s", "70s")) {
+      Scenario scenario =
+          SmallScenarios.shrink(
+              ScenarioDocument.load("steady"),
+              "store.capacity=25000",
+              "recovery_window=1s",
+              "trigger={at: " + triggerTime + ", duration: 1s}",
+              "populations=[{name: people, share: 1, journey: buy}]",
+              "journeys.buy=[{request: availability, repeat: 20, think_time: %s}, {request: booking}]"
+                  .formatted(thinkTime));
+
+      assertThat(simulateScenario(scenario, "off").periods().preTrigger().get(Figure.HIT_RATIO))
+          .isCloseTo(Prediction.of(scenario).hitRatio(), within(0.01));
+    }
   }
 
   private RunResult simulateScenario(Scenario scenario, String controls) throws Exception {
