@@ -44,7 +44,10 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadline.getRemainingNanos());
       setter.accept(TIMEOUT_HEADER, Long.toString(Math.max(0, remainingMillis)));
     }
-    setter.accept(PRIORITY_HEADER, Integer.toString(context.priority().level()));
+    // The header has no demoted levels. The mildest is sent as the lowest rank, others as
+    // background.
+    int level = context.priority().level();
+    setter.accept(PRIORITY_HEADER, Integer.toString(level == -1 ? 1 : Math.max(0, level)));
     if (context.isRetry()) {
       setter.accept(RETRY_HEADER, "1");
     }

@@ -3,9 +3,13 @@ package dev.marisol.controls;
 /**
  * How important a request is. A higher level may join a longer queue, so it is shed later.
  *
- * @param level 0 to 255
+ * @param level 0 to 255, or down to {@code -MAX_DEMOTION} for a {@linkplain #ofDemotion demoted}
+ *     request
  */
 public record Priority(int level) {
+  /** The highest argument of {@link #ofDemotion}. */
+  public static final int MAX_DEMOTION = 12;
+
   /** Work that can be skipped at no cost to a caller. Shed as soon as there is a backlog. */
   public static final Priority BACKGROUND = new Priority(0);
 
@@ -20,8 +24,9 @@ public record Priority(int level) {
 
   /** Validates {@code level}. */
   public Priority {
-    if (level < 0 || level > 255) {
-      throw new IllegalArgumentException("level must be in [0, 255], got " + level);
+    if (level < -MAX_DEMOTION || level > 255) {
+      throw new IllegalArgumentException(
+          "level must be in [" + -MAX_DEMOTION + ", 255], got " + level);
     }
   }
 
@@ -31,6 +36,37 @@ public record Priority(int level) {
       throw new IllegalArgumentException("rank must be in [0, 1], got " + rank);
     }
     return new Priority(1 + (int) (rank * 252));
+  }
+
+  /**
+   * Returns the priority of a client that sends more than others. At {@code demotion} 1 a request
+   * may wait for a quarter of the timeout. At 2 it may wait for 6% of it, and less at each further
+   * level.
+   */
+  public static Priority ofDemotion(int demotion) {
+    if (demotion < 1 || demotion > MAX_DEMOTION) {
+      throw new IllegalArgumentException(
+          "demotion must be in [1, " + MAX_DEMOTION + "], got " + demotion);
+    }
+    return new Priority(-demotion);
+  }
+
+  /** Returns the argument of {@link #ofDemotion}, or 0 if this priority is not demoted. */
+  public int getDemotion() {
+    return Math.max(0, -level);
+  }
+
+  /** Returns whether this priority is from {@link #ofDemotion}. */
+  public boolean isDemoted() {
+    return level < 0;
+  }
+
+  /**
+   * Returns whether this is {@link #BACKGROUND} or demoted. Shedding such work is no evidence that
+   * other work lacks capacity.
+   */
+  public boolean isBestEffort() {
+    return level <= 0;
   }
 
   /** Returns whether this is {@link #CRITICAL} or {@link #EXEMPT}. */

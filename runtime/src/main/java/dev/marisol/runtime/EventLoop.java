@@ -18,6 +18,11 @@ public interface EventLoop extends Scheduler, LoopState {
     return nanoTime();
   }
 
+  /** Returns the time of day, on which the processes of a chain roughly agree. */
+  default long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** Runs {@code task} on this loop after the current task, in submission order. */
   void execute(Runnable task);
 

@@ -19,7 +19,7 @@ public sealed interface Frame {
    * @param sentAtNanos the sender's clock, from which the receiver estimates time in buffers
    * @param ageNanos time since the rider's attempt began
    * @param timeoutNanos time until the caller stops waiting, or {@link #NO_TIMEOUT}
-   * @param priority 0 to 255
+   * @param priority the level of a {@code Priority}
    * @param retry whether this call or an upstream one is a retry
    */
   record Request(

@@ -52,6 +52,11 @@ public final class ScopedEnvironment {
     }
 
     @Override
+    public long getEpochMillis() {
+      return parent.getEpochMillis();
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
       return parent.schedule(
           delayNanos,

@@ -60,7 +60,11 @@ class ArchitectureTest {
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
-            toPattern("controls"), "java..", "javax.sql", "org.jspecify.annotations")
+            toPattern("controls"),
+            "java..",
+            "javax.crypto..",
+            "javax.sql",
+            "org.jspecify.annotations")
         .check(CLASSES);
   }
 

@@ -113,7 +113,7 @@ public final class AdmissionController implements AdmissionStatistics {
     }
     policy.recordArrival(priority, deadline);
     // Even an idle worker is soon needed for critical work that is being shed.
-    if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded(deadline)) {
+    if (priority.isBestEffort() && policy.isCriticalOverloaded(deadline)) {
       return ShedReason.QUEUE_DELAY;
     }
     if (!queue.isBusy()) {
@@ -226,7 +226,9 @@ public final class AdmissionController implements AdmissionStatistics {
    */
   public synchronized void recordDownstreamCall(
       RequestContext context, long latencyNanos, boolean wasRefused) {
-
+    if (context.priority().isDemoted()) {
+      return;
+    }
     downstream.recordCall(latencyNanos, queue.waiting.count == 0);
     if (wasRefused || downstream.hasSlowed()) {
       policy.recordDownstreamOverload(context.deadline());

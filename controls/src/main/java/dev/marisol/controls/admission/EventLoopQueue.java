@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -104,6 +105,13 @@ public final class EventLoopQueue {
 
   private long pacedSlotCount;
   private long reservedCount;
+  private long demotedReservedCount;
+
+  // The queue at the end of the last slice, from which the slots of each priority are counted.
+  private long sliceBacklogNanos;
+  private int sliceLength;
+  private long maxSlotCount = Long.MAX_VALUE;
+
   private long slotCount = Long.MAX_VALUE;
   private long retrySlotCount = Long.MAX_VALUE;
 
@@ -135,14 +143,28 @@ public final class EventLoopQueue {
    * room that the last slice left is taken. Otherwise {@link #tryEnqueue} decides.
    */
   public boolean tryReserveSlot(boolean isRetry) {
+    return tryReserveSlot(Priority.NORMAL, isRetry);
+  }
+
+  /** The same for a ranked or demoted {@code priority}. Demoted work takes no slot from others. */
+  public boolean tryReserveSlot(Priority priority, boolean isRetry) {
     // The queue may drain between two stalls, although the overload lasts.
     if (!isDraining && isSaturated() && isPaced()) {
       beginDraining();
       reservedCount = 0;
+      demotedReservedCount = 0;
+      maxSlotCount = pacedSlotCount;
       slotCount = pacedSlotCount;
       retrySlotCount = pacedSlotCount;
     }
-    if (reservedCount < (isRetry ? retrySlotCount : slotCount)) {
+    if (priority.isDemoted()) {
+      boolean hasSlot = reservedCount + demotedReservedCount < countSlots(priority);
+      demotedReservedCount += hasSlot ? 1 : 0;
+      return hasSlot;
+    }
+    long firstAttemptSlotCount =
+        priority.equals(Priority.NORMAL) ? slotCount : countSlots(priority);
+    if (reservedCount < (isRetry ? retrySlotCount : firstAttemptSlotCount)) {
       reservedCount++;
       return true;
     }
@@ -161,13 +183,14 @@ public final class EventLoopQueue {
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
     // After a pause, expired requests would otherwise fill the queue ahead of the others.
     if (context.deadline().isExpired()
-        || tasks.size() >= (isCritical ? MAX_LENGTH : maxOtherLength)
+        || tasks.size() >= (isCritical ? MAX_LENGTH : getMaxLength(context))
         || waitNanos > getMaxWaitNanos(context)) {
       return false;
     }
     tasks.add(task);
     if (otherTasks.size() == MAX_LENGTH) {
       maxOtherLength = MAX_LENGTH_AFTER_OVERFLOW;
+      maxSlotCount = 0;
       slotCount = 0;
       retrySlotCount = 0;
     }
@@ -211,6 +234,7 @@ public final class EventLoopQueue {
       recentTaskCount = 0;
       nanosPerTask = 0;
       maxOtherLength = MAX_LENGTH;
+      maxSlotCount = Long.MAX_VALUE;
       slotCount = Long.MAX_VALUE;
       retrySlotCount = Long.MAX_VALUE;
     }
@@ -245,6 +269,7 @@ public final class EventLoopQueue {
     nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
     unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
+    demotedReservedCount = 0;
     if (minTaskCount > 0) {
       manySocketsEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
@@ -253,9 +278,11 @@ public final class EventLoopQueue {
       overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
     pacedSlotCount = Math.max(MIN_PACED_SLOT_COUNT, (long) (SLOTS_PER_TASK * taskCount));
-    long maxSlotCount = isPaced() ? pacedSlotCount : Long.MAX_VALUE;
-    slotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT));
-    retrySlotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT.asRetry()));
+    maxSlotCount = isPaced() ? pacedSlotCount : Long.MAX_VALUE;
+    sliceBacklogNanos = getBacklogNanos() + unreadNanos;
+    sliceLength = otherTasks.size();
+    slotCount = countSlots(RequestContext.DEFAULT);
+    retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
   }
 
   /** Scales the last slice by the square root of its cycle's budget over what that cycle used. */
@@ -272,11 +299,27 @@ public final class EventLoopQueue {
     return (long) Math.max(MIN_PACED_SLICE_SHARE * budgetNanos, Math.min(scaledNanos, maxNanos));
   }
 
+  private long countSlots(Priority priority) {
+    return nanosPerTask == 0
+        ? maxSlotCount
+        : countSlots(RequestContext.DEFAULT.withPriority(priority));
+  }
+
+  /** Where the length bounds the queue before the wait does, it must keep the priorities apart. */
+  private int getMaxLength(RequestContext context) {
+    Priority priority = context.priority();
+    double share = QueueDelayLimit.getShare(priority) / QueueDelayLimit.getShare(Priority.NORMAL);
+    if (priority.isDemoted()) {
+      return (int) (Math.min(1, share) * MAX_LENGTH_AFTER_OVERFLOW);
+    }
+    return context.isRetry() ? maxOtherLength : (int) (Math.max(1, share) * maxOtherLength);
+  }
+
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */
   private long countSlots(RequestContext context) {
     double maxWaitNanos = SLOT_SHARE * (double) getMaxWaitNanos(context);
-    double count = (maxWaitNanos - (double) (getBacklogNanos() + unreadNanos)) / nanosPerTask;
-    return Math.min((long) count, maxOtherLength - otherTasks.size());
+    double count = (maxWaitNanos - (double) sliceBacklogNanos) / nanosPerTask;
+    return Math.min(maxSlotCount, Math.min((long) count, getMaxLength(context) - sliceLength));
   }
 
   private boolean hasTasks() {

@@ -42,6 +42,17 @@ public record QueueDelayLimit(
   /** Random arrivals at 80% utilization fill a queue this long about once in 100,000 requests. */
   private static final int MIN_QUEUE_LENGTH = 28;
 
+  /** Of the remaining time, so that best-effort work leaves room for a burst of other work. */
+  private static final double MAX_BEST_EFFORT_SHARE = 0.4;
+
+  /**
+   * Of the base limit, by {@link Priority#getDemotion()} from 1. By default the first is 250 ms,
+   * and the others fall from 60 to 14 ms, below that of every rank.
+   */
+  private static final double[] DEMOTED_SHARES = {
+    1.75, 0.42, 0.36, 0.31, 0.27, 0.23, 0.2, 0.17, 0.15, 0.13, 0.11, 0.1
+  };
+
   /** Validates the components. */
   public QueueDelayLimit {
     if (defaultTimeout.isNegative() || defaultTimeout.isZero()) {
@@ -76,8 +87,9 @@ public record QueueDelayLimit(
     double slackNanos =
         Math.max(
             0, Math.min(remainingNanos - reservedNanos, maxNanos / getBurstShare(Priority.NORMAL)));
-    if (priority.equals(Priority.BACKGROUND)) {
-      return Math.min(getShare(priority) * slackNanos, getLimitNanos(priority, deadline, 0));
+    if (priority.isBestEffort()) {
+      double share = Math.min(MAX_BEST_EFFORT_SHARE, getShare(priority));
+      return Math.min(share * slackNanos, getLimitNanos(priority, deadline, 0));
     }
     // A request that is too old to refuse in time has at least the highest rank.
     Priority effective =
@@ -109,17 +121,19 @@ public record QueueDelayLimit(
   }
 
   /**
-   * Returns whether it is too late to refuse a request promptly. No caller waits for background
-   * work.
+   * Returns whether it is too late to refuse a request promptly. Best-effort work never is, since
+   * it must not fill the queue.
    */
   public boolean isOverdue(Priority priority, Deadline deadline) {
-    return !priority.equals(Priority.BACKGROUND)
-        && deadline.getElapsedNanos() > promptShedTime.toNanos();
+    return !priority.isBestEffort() && deadline.getElapsedNanos() > promptShedTime.toNanos();
   }
 
   static double getShare(Priority priority) {
     if (priority.equals(Priority.BACKGROUND)) {
       return 0.2;
+    }
+    if (priority.isDemoted()) {
+      return DEMOTED_SHARES[priority.getDemotion() - 1];
     }
     return priority.isCritical() ? 1 : 0.55 + 0.3 * priority.level() / Priority.CRITICAL.level();
   }

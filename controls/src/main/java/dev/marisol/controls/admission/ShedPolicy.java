@@ -97,7 +97,7 @@ final class ShedPolicy {
 
   /** Where critical work has no room, ranked work has none either. */
   void recordFullQueue(Priority priority, Deadline deadline) {
-    if (!priority.equals(Priority.BACKGROUND)) {
+    if (!priority.isBestEffort()) {
       rankedOverload.recordEvent(
           priority.isCritical() ? getDisplacedLevel(deadline) : getLevel(deadline));
     }
@@ -147,7 +147,7 @@ final class ShedPolicy {
       double burstLimitNanos,
       double intervalNanos,
       boolean isChanging) {
-    if (limit.isOverdue(priority, deadline)) {
+    if (limit.isOverdue(priority, deadline) || priority.isDemoted()) {
       return burstLimitNanos;
     }
     double share = QueueDelayLimit.getShare(priority);

@@ -11,7 +11,7 @@ record LoadContexts(long minTimeoutNanos, boolean extendsToCaller, NanoClock clo
   /**
    * Returns the context of work that others than {@code caller} benefit from. It has {@code
    * minTimeoutNanos} or, with {@code extendsToCaller}, a longer timeout of the caller; at least
-   * half of that left; and at least normal priority.
+   * half of that left; and at least normal priority, unless the caller is demoted.
    */
   RequestContext detach(RequestContext caller) {
     long callerTimeoutNanos = caller.deadline().getTimeoutNanos();
@@ -27,7 +27,7 @@ record LoadContexts(long minTimeoutNanos, boolean extendsToCaller, NanoClock clo
             nowNanos - elapsedNanos,
             Math.max(timeoutNanos, elapsedNanos + timeoutNanos / 2));
     RequestContext detached = caller.withDeadline(deadline);
-    return caller.priority().level() < Priority.NORMAL.level()
+    return caller.priority().level() < Priority.NORMAL.level() && !caller.priority().isDemoted()
         ? detached.withPriority(Priority.NORMAL)
         : detached;
   }

@@ -22,7 +22,7 @@ final class LoadRanker {
 
   /** Returns the priority of a load for a read of {@code priority}. */
   Priority rankLoad(Priority priority, int requestCount) {
-    if (requestCount == UNCOUNTED || priority.isCritical()) {
+    if (requestCount == UNCOUNTED || priority.isCritical() || priority.isDemoted()) {
       return priority;
     }
     int weight = Math.min(sampleCount + 1, SMOOTHING_COUNT);

@@ -41,6 +41,10 @@ public final class LookAsideCache<K, V> {
   private final RequestCoalescer<Object, CacheRead.Result<V>> criticalReads =
       new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
 
+  /** Apart, so that no other read is shed with the load of a demoted one. */
+  private final RequestCoalescer<Object, CacheRead.Result<V>> demotedReads =
+      new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
+
   LookAsideCache(
       CacheRead.Shared<K, V> shared,
       @Nullable PopularityEstimator popularity,
@@ -134,7 +138,8 @@ public final class LookAsideCache<K, V> {
     if (requestCount < 0) {
       throw new IllegalArgumentException("requestCount must not be negative, got " + requestCount);
     }
-    var coalescer = context.priority().isCritical() ? criticalReads : reads;
+    var otherReads = context.priority().isDemoted() ? demotedReads : reads;
+    var coalescer = context.priority().isCritical() ? criticalReads : otherReads;
     new CacheRequest<>(
             shared, isCoalescing ? coalescer : null, key, context, requestCount, callback)
         .start();

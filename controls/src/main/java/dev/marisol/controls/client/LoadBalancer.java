@@ -1,5 +1,6 @@
 package dev.marisol.controls.client;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.Health;
@@ -60,7 +61,14 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
         .sendCall(
             call,
             listener.interceptReply(
-                reply -> listener.onReply(recordReply(index, reply, call.context().isRetry()))));
+                reply -> listener.onReply(recordReply(index, reply, call.context()))));
+  }
+
+  /** A demoted request is shed from a short queue, which says nothing against the replica. */
+  private R recordReply(int index, R reply, RequestContext context) {
+    return context.priority().isDemoted() && protocol.classifyReply(reply) == Outcome.SHED
+        ? reply
+        : recordReply(index, reply, context.isRetry());
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.marisol.node.assembly;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.fairness.ClientRanker;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.PeerLimiter;
 import java.util.List;
@@ -13,6 +14,9 @@ public final class ControlParameters {
    * Multiplies the service time that an admitted request can survive; see {@link QueueDelayLimit}.
    */
   static final String SLOWDOWN_TOLERANCE = "admission.slowdown_tolerance";
+
+  /** The recent requests up to which a client is light; see {@link ClientRanker}. */
+  static final String BURST_COUNT = "fairness.burst";
 
   /**
    * The parameters that {@code edge-cache} has replaced. Stored scenarios may have them, so they
@@ -31,9 +35,11 @@ public final class ControlParameters {
   public static void validateParameters(Map<String, String> parameters) {
     PeerPresets.validateParameters(parameters);
     getSlowdownTolerance(parameters);
+    getBurstCount(parameters);
 
     for (String key : parameters.keySet()) {
       if (!key.equals(SLOWDOWN_TOLERANCE)
+          && !key.equals(BURST_COUNT)
           && !REPLACED_KEYS.contains(key)
           && Stream.of(PeerLimiter.values())
               .noneMatch(peer -> key.startsWith(peer.getName() + "."))) {
@@ -42,9 +48,25 @@ public final class ControlParameters {
                 + key
                 + "'; expected "
                 + SLOWDOWN_TOLERANCE
+                + ", "
+                + BURST_COUNT
                 + " or a parameter of a peer preset");
       }
     }
+  }
+
+  static int getBurstCount(Map<String, String> parameters) {
+    String value = parameters.get(BURST_COUNT);
+    if (value == null) {
+      return ClientRanker.DEFAULT_BURST_COUNT;
+    }
+    if (!value.matches("[1-9][0-9]{0,3}")
+        || Integer.parseInt(value) > ClientRanker.MAX_BURST_COUNT) {
+      throw new IllegalArgumentException(
+          "%s must be an integer in [1, %d], got '%s'"
+              .formatted(BURST_COUNT, ClientRanker.MAX_BURST_COUNT, value));
+    }
+    return Integer.parseInt(value);
   }
 
   static double getSlowdownTolerance(Map<String, String> parameters) {

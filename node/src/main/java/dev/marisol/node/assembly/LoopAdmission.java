@@ -76,7 +76,7 @@ final class LoopAdmission implements RequestHandler {
             -deadline.getElapsedNanos(),
             Math.min(deadline.getTimeoutNanos(), riderTimeoutNanos));
     Priority priority =
-        isGateway && request instanceof RiderRequest.BookSeat
+        isGateway && request instanceof RiderRequest.BookSeat && !context.priority().isDemoted()
             ? bookingPriority
             : context.priority();
     if (!queue.tryEnqueue(
@@ -88,12 +88,16 @@ final class LoopAdmission implements RequestHandler {
   }
 
   /** Returns true, and counts a shed, if the next read is to be refused without being decoded. */
-  boolean tryShedRead(boolean isRetry) {
-    if (queue.tryReserveSlot(isRetry)) {
+  boolean tryShedRead(Priority priority, boolean isRetry) {
+    if (queue.tryReserveSlot(priority, isRetry)) {
       return false;
     }
     countShed(metrics, isGateway);
     return true;
+  }
+
+  boolean isSaturated() {
+    return queue.isSaturated();
   }
 
   /** Notes a request that its rider has marked as a retry or hedge. */

@@ -24,7 +24,11 @@ import java.util.stream.Collectors;
  * See journal/gateway-event-loops.md.
  */
 public final class LoopGroup {
+  /** The secret of a chain that no real client can reach. */
+  public static final String SIMULATED_SECRET = "simulated";
+
   private final ChainSettings settings;
+  private final String secret;
   private final int nodeIndex;
   private final List<Environment> environments;
   private final FailureHistory failures = new FailureHistory();
@@ -32,8 +36,14 @@ public final class LoopGroup {
   /** Each element is confined to its loop. */
   private final RunningNode[] nodes;
 
-  /** Creates a group whose loops {@link #startLoop} must start before any other call. */
-  public LoopGroup(ChainSettings settings, int nodeIndex, List<Environment> environments) {
+  /**
+   * Creates a group whose loops {@link #startLoop} must start before any other call.
+   *
+   * @param secret signs the waiting room's tickets, so all gateways must have the same
+   */
+  public LoopGroup(
+      ChainSettings settings, int nodeIndex, List<Environment> environments, String secret) {
+    this.secret = secret;
     this.settings = settings;
     this.nodeIndex = nodeIndex;
     this.environments = List.copyOf(environments);
@@ -43,7 +53,8 @@ public final class LoopGroup {
   /** Starts the services of one loop, which do not listen yet. Call it on that loop. */
   public RunningNode startLoop(int loopIndex) {
     var identity = new GatewayService.LoopIdentity(loopIndex, failures);
-    nodes[loopIndex] = new RunningNode(settings, nodeIndex, identity, environments.get(loopIndex));
+    nodes[loopIndex] =
+        new RunningNode(settings, nodeIndex, identity, environments.get(loopIndex), secret);
     return nodes[loopIndex];
   }
 

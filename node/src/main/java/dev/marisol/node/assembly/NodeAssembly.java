@@ -85,7 +85,9 @@ public final class NodeAssembly {
   /** Builds a node with one event loop, and starts it listening. Call it on that loop. */
   public static RunningNode startNode(
       ChainSettings settings, int nodeIndex, Environment environment) {
-    RunningNode node = new LoopGroup(settings, nodeIndex, List.of(environment)).startLoop(0);
+    RunningNode node =
+        new LoopGroup(settings, nodeIndex, List.of(environment), LoopGroup.SIMULATED_SECRET)
+            .startLoop(0);
     node.listen(node);
     return node;
   }
@@ -105,9 +107,8 @@ public final class NodeAssembly {
    * loop.
    */
   @Nullable LoopAdmission createLoopAdmission(EventLoop nodeLoop, RequestHandler next) {
-    Priority bookingPriority = controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL;
     return controls.has(Control.ADMISSION)
-        ? new LoopAdmission(settings, tier, bookingPriority, nodeLoop, metrics, next)
+        ? new LoopAdmission(settings, tier, getBookingPriority(controls), nodeLoop, metrics, next)
         : null;
   }
 
@@ -131,6 +132,10 @@ public final class NodeAssembly {
     };
   }
 
+  static Priority getBookingPriority(ControlSet controls) {
+    return controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL;
+  }
+
   static QueueDelayLimit createQueueDelayLimit(ChainSettings settings) {
     return new QueueDelayLimit(
         Duration.ofNanos(settings.riderTimeoutNanos()),
@@ -145,7 +150,7 @@ public final class NodeAssembly {
         caches.controls().hasKeyAffinity()
             ? EndpointSelector.Balancing.AFFINITY
             : EndpointSelector.Balancing.ROUND_ROBIN,
-        controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL,
+        getBookingPriority(controls),
         pool);
   }
 

@@ -27,7 +27,7 @@ public interface RiderHandler extends RequestHandler {
   default void countInvalidRequest() {}
 
   /** Returns true if the caller must refuse the next read as shed, instead of decoding it. */
-  default boolean tryShedRead(boolean isRetry) {
+  default boolean tryShedRead(long clientId, boolean isRetry) {
     return false;
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
@@ -45,6 +46,9 @@ public final class RunningNode implements RiderHandler {
   private final int nodeIndex;
   private final GatewayService.LoopIdentity identity;
   private final Tier tier;
+  private final String secret;
+  private final RequestHandler queueHandler = this::queueRequest;
+  private final RequestHandler executionHandler = this::executeRequest;
   private final Environment environment;
   private final Metrics metrics = new Metrics();
   private final StaticPool staticPool;
@@ -61,13 +65,19 @@ public final class RunningNode implements RiderHandler {
   private @Nullable Runnable retirementTask;
 
   private @Nullable LoopAdmission admission;
+
+  /** Null until a request states its client, so that other chains do not pay for its tables. */
+  private @Nullable ClientAdmission clients;
+
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
   RunningNode(
       ChainSettings settings,
       int nodeIndex,
       GatewayService.LoopIdentity identity,
-      Environment environment) {
+      Environment environment,
+      String secret) {
+    this.secret = secret;
     this.identity = identity;
     this.settings = settings;
     this.nodeIndex = nodeIndex;
@@ -97,14 +107,29 @@ public final class RunningNode implements RiderHandler {
 
   @Override
   public void handle(Message message, RequestContext context, Responder responder) {
-    Message request = ClientRequest.removeClient(message);
+    admitClient(message, context, responder, queueHandler);
+  }
+
+  private void admitClient(
+      Message message, RequestContext context, Responder responder, RequestHandler next) {
+    if (clients == null && message instanceof ClientRequest) {
+      clients = new ClientAdmission(settings, environment.loop(), metrics, secret);
+    }
+    if (clients == null) {
+      next.handle(message, context, responder);
+    } else {
+      clients.handle(message, context, responder, next);
+    }
+  }
+
+  private void queueRequest(Message request, RequestContext context, Responder responder) {
     if (tier == Tier.STORE && request instanceof RiderRequest) {
       // Every query counts toward the bound on amplification, whatever becomes of it.
       metrics.increment(Metric.STORE_ARRIVALS);
       metrics.add(Metric.STORE_FIRST_ARRIVALS, context.isRetry() ? 0 : 1);
     }
     if (admission == null) {
-      handleWithoutQueue(request, context, responder);
+      executeRequest(request, context, responder);
     } else {
       admission.handle(request, context, responder);
     }
@@ -131,13 +156,19 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
-  public boolean tryShedRead(boolean isRetry) {
-    return admission != null && admission.tryShedRead(isRetry);
+  public boolean tryShedRead(long clientId, boolean isRetry) {
+    return admission != null
+        && (clients == null
+            ? admission.tryShedRead(Priority.NORMAL, isRetry)
+            : clients.tryShedRead(admission, clientId, isRetry));
   }
 
   @Override
   public void handleWithoutQueue(Message message, RequestContext context, Responder responder) {
-    Message request = ClientRequest.removeClient(message);
+    admitClient(message, context, responder, executionHandler);
+  }
+
+  private void executeRequest(Message request, RequestContext context, Responder responder) {
     if (admission != null && context.isRetry()) {
       admission.recordRetry();
     }
@@ -163,6 +194,9 @@ public final class RunningNode implements RiderHandler {
   public void setControls(ChainSettings newSettings) {
     if (newSettings.equals(settings)) {
       return;
+    }
+    if (!newSettings.controls().equals(settings.controls())) {
+      clients = null;
     }
     settings = newSettings;
     if (retirementTask != null) {
@@ -244,7 +278,7 @@ public final class RunningNode implements RiderHandler {
 
   private void applyControls(NodeAssembly assembly) {
     assembly.applyControls(stage);
-    admission = assembly.createLoopAdmission(environment.loop(), this::handleWithoutQueue);
+    admission = assembly.createLoopAdmission(environment.loop(), executionHandler);
     applyPacing();
   }
 

@@ -391,7 +391,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     Response refusal = ReplyProblem.LOCAL_SHED_RESPONSE;
     if (!headers.isAvailabilityRead(streamId)
         || !streams.canSendAtOnce(refusal.body().length)
-        || !dispatcher.tryShedRead(headers.isRetry())) {
+        || !dispatcher.tryShedRead(headers.hashClientId(), headers.isRetry())) {
       return false;
     }
     streams.recordWholeStream(streamId, refusal.body().length);

@@ -29,7 +29,7 @@ public interface HttpHandler {
   }
 
   /** Returns true if the server must refuse the next availability read as shed, undecoded. */
-  default boolean tryShedRead(boolean isRetry) {
+  default boolean tryShedRead(long clientId, boolean isRetry) {
     return false;
   }
 }

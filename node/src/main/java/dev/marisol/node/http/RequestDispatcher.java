@@ -34,8 +34,8 @@ final class RequestDispatcher implements ReadHandler.Origin {
   }
 
   /** An injected delay applies to refusals too, so it rules the short path out. */
-  boolean tryShedRead(boolean isRetry) {
-    return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(isRetry);
+  boolean tryShedRead(long clientId, boolean isRetry) {
+    return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(clientId, isRetry);
   }
 
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {

@@ -94,8 +94,8 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
-  public boolean tryShedRead(boolean isRetry) {
-    return gateway.tryShedRead(isRetry);
+  public boolean tryShedRead(long clientId, boolean isRetry) {
+    return gateway.tryShedRead(clientId, isRetry);
   }
 
   /** Returns the response to a health check. */

@@ -70,7 +70,9 @@ final class NodeProcess implements NodeCommand.Handler {
         runtime.setAddress(move);
       }
     }
-    loops = new LoopGroup(launch.settings(), launch.nodeIndex(), runtime.listEnvironments());
+    loops =
+        new LoopGroup(
+            launch.settings(), launch.nodeIndex(), runtime.listEnvironments(), launch.token());
     List<NodeRuntime.NetworkLoop> requestLoops = runtime.listRequestLoops();
     List<RunningNode> nodes = new ArrayList<>();
     // The first loop starts last, since its RPC port needs the others.

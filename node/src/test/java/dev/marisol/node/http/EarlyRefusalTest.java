@@ -27,7 +27,7 @@ class EarlyRefusalTest {
     private int readCount;
 
     @Override
-    public boolean tryShedRead(boolean isRetry) {
+    public boolean tryShedRead(long clientId, boolean isRetry) {
       return ++readCount % 4 != 0;
     }
 

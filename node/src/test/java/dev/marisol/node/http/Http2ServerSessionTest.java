@@ -287,7 +287,7 @@ class Http2ServerSessionTest {
     RiderHandler saturated =
         new RiderHandler() {
           @Override
-          public boolean tryShedRead(boolean isRetry) {
+          public boolean tryShedRead(long clientId, boolean isRetry) {
             return true;
           }
 

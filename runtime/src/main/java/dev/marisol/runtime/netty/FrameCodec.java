@@ -25,7 +25,7 @@ final class FrameCodec {
           .writeLong(request.sentAtNanos())
           .writeLong(request.ageNanos())
           .writeLong(request.timeoutNanos())
-          .writeByte(request.priority());
+          .writeShort(request.priority());
     } else if (frame instanceof Frame.Reply reply) {
       boolean isLate = reply.receivedAtNanos() != Frame.NOT_LATE;
       output
@@ -50,7 +50,7 @@ final class FrameCodec {
                   input.readLong(),
                   input.readLong(),
                   input.readLong(),
-                  input.readUnsignedByte(),
+                  input.readShort(),
                   kind == RETRIED_REQUEST,
                   messageCodec.decode(input));
           case REPLY ->

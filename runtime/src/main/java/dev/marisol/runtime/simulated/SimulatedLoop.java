@@ -2,6 +2,7 @@ package dev.marisol.runtime.simulated;
 
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ abstract sealed class SimulatedLoop implements EventLoop permits InstantLoop, Po
       scheduler.blockTask(pauseNanos);
     }
     return scheduler.nanoTime() + clockOffsetNanos;
+  }
+
+  @Override
+  public final long getEpochMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.nanoTime());
   }
 
   @Override

@@ -32,7 +32,11 @@ record ChainRetryPolicy(
 
   @Override
   public boolean isRetryable(Call<Message> call, Outcome outcome) {
-    return !hasBudget || (outcome != Outcome.SHED && !isCreditReserved(call));
+    // In an overload, heavy clients must not spend the credit that others need.
+    return !hasBudget
+        || (outcome != Outcome.SHED
+            && call.context().priority().getDemotion() <= 1
+            && !isCreditReserved(call));
   }
 
   /** Keeps half of the credit for the calls that can no longer be refused in time. */

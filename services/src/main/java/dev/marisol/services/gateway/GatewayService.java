@@ -83,10 +83,13 @@ public final class GatewayService implements Service, CacheHolder {
     this.advertiser = new CapacityAdvertiser(controls.caches(), nodeIndex, environment);
     RequestHandler bookingCalls = controls.calls().wrapBookingTier(bookingTier, this::deliverReply);
     this.forwarder =
-        controls.calls().hasBudget()
-            ? new RepeatClassifier(
-                settings.riderTimeoutNanos(), loop, identity.failures(), bookingCalls)
-            : bookingCalls;
+        new ThrottledForwarder(
+            loop,
+            metrics,
+            controls.calls().hasBudget()
+                ? new RepeatClassifier(
+                    settings.riderTimeoutNanos(), loop, identity.failures(), bookingCalls)
+                : bookingCalls);
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =
         new SplittableRandom(
@@ -173,7 +176,7 @@ public final class GatewayService implements Service, CacheHolder {
     RequestContext context =
         new RequestContext(
             received.deadline().withExpiry(deadlineNanos),
-            classifyRequest(request, received.isRetry()),
+            classifyRequest(request, received),
             received.isRetry());
     OpenRequest openRequest = openRequests.acquire();
     openRequest.store(request, context, responder);
@@ -192,6 +195,7 @@ public final class GatewayService implements Service, CacheHolder {
       Message request = loadRequest();
       Message riderReply = toRiderReply(request, reply, getStartNanos());
       if (resender != null
+          && !loadPriority().isDemoted()
           && RoutedRefusal.removeRoute(riderReply) instanceof Refusal
           && loop.nanoTime() - getStartNanos() >= OverdueResender.OVERDUE_NANOS) {
         resender.resendRequest(request, loadContext(loop), riderReply, this::sendReply);
@@ -243,14 +247,17 @@ public final class GatewayService implements Service, CacheHolder {
         : checked;
   }
 
-  /** With {@code priority}, bookings come first. */
-  private Priority classifyRequest(RiderRequest request, boolean isRetry) {
+  /** With {@code priority}, bookings come first. {@code fairness} has ranked {@code received}. */
+  private Priority classifyRequest(RiderRequest request, RequestContext received) {
+    if (received.priority().isDemoted()) {
+      return received.priority();
+    }
     if (request instanceof RiderRequest.BookSeat) {
       return controls.bookingPriority();
     }
-    return isRetry && controls.bookingPriority().isCritical()
+    return received.isRetry() && controls.bookingPriority().isCritical()
         ? retryRanker.rankRetry()
-        : Priority.NORMAL;
+        : received.priority();
   }
 
   private void countReply(Message reply, long startNanos) {

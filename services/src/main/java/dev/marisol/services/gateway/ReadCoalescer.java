@@ -39,14 +39,15 @@ final class ReadCoalescer {
 
     /**
      * A read shares this call's refusal too, so the call must have about as good a chance as its
-     * own. The call must also end in time for it. So another rider's short timeout, or its lack of
-     * retry credit, cannot fail the read.
+     * own. The call must also end in time for it. So another rider's short timeout, its demotion or
+     * its lack of retry credit cannot fail the read.
      */
     boolean canServe(RequestContext readContext) {
       Deadline deadline = readContext.deadline();
       long earlierNanos = deadline.getExpiryNanos() - context.deadline().getExpiryNanos();
       return earlierNanos >= 0
           && earlierNanos <= deadline.getTimeoutNanos() / 4
+          && readContext.priority().getDemotion() >= context.priority().getDemotion()
           && (readContext.isRetry() || !context.isRetry());
     }
 

@@ -35,6 +35,7 @@ final class RetryRanker {
     if (reply instanceof Refusal
         && reply != Refusal.STALE
         && !priority.isCritical()
+        && !priority.isDemoted()
         && !priority.equals(LOWEST_RANK)) {
       refusedReads.recordRequest();
     }

@@ -1,6 +1,7 @@
 package dev.marisol.services.gateway;
 
 import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -37,17 +38,24 @@ final class RiderRetryLimiter {
             stage,
             (request, context, responder) ->
                 handler.handle(
-                    request, context, context.isRetry() ? chargeRefusal(responder) : responder));
+                    request, context, isLimited(context) ? chargeRefusal(responder) : responder));
     return (request, context, responder) -> {
       if (!context.isRetry()) {
         budget.recordRequest();
-      } else if (metrics.getValue(Metric.QUEUE_LENGTH) > 0 && budget.getCredit() < 1) {
+      } else if (isLimited(context)
+          && metrics.getValue(Metric.QUEUE_LENGTH) > 0
+          && budget.getCredit() < 1) {
         metrics.increment(Metric.RETRIES_DENIED);
         responder.reply(Refusal.SHED);
         return;
       }
       staged.handle(request, context, responder);
     };
+  }
+
+  /** A demoted retry is shed before any other request, and must not spend the others' credit. */
+  private static boolean isLimited(RequestContext context) {
+    return context.isRetry() && !context.priority().isDemoted();
   }
 
   private Responder chargeRefusal(Responder responder) {

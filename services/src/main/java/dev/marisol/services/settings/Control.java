@@ -14,6 +14,13 @@ public enum Control {
   DEFERRED_EXPIRY,
   NEAR_CACHE,
   EDGE_CACHE,
+  FAIRNESS,
+  /**
+   * Lets nearly all admitted journeys finish when people alone exceed the capacity. It is not part
+   * of {@code on}, since it needs clients that keep a ticket and wait, and one slow shard then
+   * delays everyone. Add it for an on-sale. See journal/waiting-room.md.
+   */
+  WAITING_ROOM,
   /**
    * The usual alternative to {@link #DEFERRED_EXPIRY}: part of {@code industry}, not of {@code on}.
    */

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimiter peer) {
   public static final ControlSet OFF = new ControlSet("off", Set.of(), null);
   public static final ControlSet ON =
-      new ControlSet("on", EnumSet.complementOf(EnumSet.of(Control.STALE_WHILE_REVALIDATE)), null);
+      new ControlSet(
+          "on",
+          EnumSet.complementOf(EnumSet.of(Control.STALE_WHILE_REVALIDATE, Control.WAITING_ROOM)),
+          null);
 
   /** The baseline of standard overload controls; see docs/peers.md. */
   public static final ControlSet INDUSTRY =

@@ -24,7 +24,7 @@ public class StoredRequest extends StoredResponder {
   private float edgeShare;
   private long startNanos;
   private long timeoutNanos;
-  private byte priorityLevel;
+  private short priorityLevel;
   private boolean hasDeadline;
   private boolean isRetry;
 
@@ -38,7 +38,7 @@ public class StoredRequest extends StoredResponder {
     hasDeadline = !context.deadline().equals(Deadline.NONE);
     startNanos = context.deadline().getStartNanos();
     timeoutNanos = context.deadline().getTimeoutNanos();
-    priorityLevel = (byte) context.priority().level();
+    priorityLevel = (short) context.priority().level();
     isRetry = context.isRetry();
   }
 
@@ -79,14 +79,14 @@ public class StoredRequest extends StoredResponder {
     timeoutNanos = values[start + 1];
     key = (int) values[start + 2];
     edgeShare = Float.intBitsToFloat((int) (values[start + 2] >> 32));
-    priorityLevel = (byte) (values[start + 3] >> 2);
+    priorityLevel = (short) (values[start + 3] >> 2);
     hasDeadline = (values[start + 3] & 2) != 0;
     isRetry = (values[start + 3] & 1) != 0;
     otherRequest = newOtherRequest;
   }
 
   protected final Priority loadPriority() {
-    return new Priority(Byte.toUnsignedInt(priorityLevel));
+    return new Priority(priorityLevel);
   }
 
   protected final long getStartNanos() {

@@ -3,6 +3,7 @@ package dev.marisol.testbed.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.ConnectionAdmission;
 import dev.marisol.runtime.Message;
@@ -27,8 +28,10 @@ record SimulatedFrontEnd(
   @Override
   public void handle(Message message, RequestContext context, Responder responder) {
     if (!(message instanceof SimulatedHttp1Client.Request request)) {
+      long clientId =
+          message instanceof ClientRequest client ? client.clientId() : ClientIds.ANONYMOUS;
       if (ClientRequest.removeClient(message) instanceof RiderRequest.ReadAvailability
-          && node.tryShedRead(context.isRetry())) {
+          && node.tryShedRead(clientId, context.isRetry())) {
         meter.chargeWork(Work.EARLY_REFUSAL);
         responder.reply(Refusal.LOCAL_SHED);
       } else {

@@ -71,7 +71,8 @@ final class SimulatedProcess {
             nodeIndex,
             environments.stream()
                 .map(loop -> MeteredEnvironment.decorate(loop, tier, meter))
-                .toList());
+                .toList(),
+            LoopGroup.SIMULATED_SECRET);
     for (int index = 0; index < environments.size(); index++) {
       RunningNode node = loops.startLoop(index);
       RequestHandler frontEnd = node;

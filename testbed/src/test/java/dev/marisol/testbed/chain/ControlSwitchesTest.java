@@ -33,8 +33,24 @@ class ControlSwitchesTest {
   @TempDir Path outputDirectory;
 
   @Test
-  void switchingAnyControlButNearCacheChangesTheLoadOnTheStore() throws Exception {
-    assertSwitchesChangeLoad(SCENARIO, EnumSet.complementOf(EnumSet.of(Control.NEAR_CACHE)));
+  void switchingAnyGeneralControlChangesTheLoadOnTheStore() throws Exception {
+    assertSwitchesChangeLoad(
+        SCENARIO,
+        EnumSet.complementOf(
+            EnumSet.of(Control.NEAR_CACHE, Control.FAIRNESS, Control.WAITING_ROOM)));
+  }
+
+  /** These two act only on requests that state their client. */
+  @Test
+  void switchingClientControlsChangesTheLoadOnTheStoreWithPopulations() throws Exception {
+    assertSwitchesChangeLoad(
+        SCENARIO
+            + """
+            populations:
+              - {name: people, share: 0.5, booking_share: 0.05}
+              - {name: bots, share: 0.5, booking_share: 0.05, client_count: 100}
+            """,
+        EnumSet.of(Control.FAIRNESS, Control.WAITING_ROOM));
   }
 
   /** A near cache saves queries only once the cache tier has lost entries. */

@@ -1,0 +1,160 @@
+package dev.marisol.controls.fairness;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Priority;
+import java.time.InstantSource;
+import java.util.Arrays;
+
+/**
+ * Gives each request a priority by its client, so that an overloaded resource sheds the heaviest
+ * clients first. It refuses nothing itself: a priority only matters where a queue has formed.
+ *
+ * <p>A client is <i>heavy</i> if it has more than {@code burstCount} recent requests, in a count
+ * that halves every 8.6 s. Its requests are {@linkplain Priority#ofDemotion demoted}, critical ones
+ * included. Until something is shed they only lose part of the allowance for bursts. After that
+ * they lose one more level for each doubling of the count. If all clients are heavy, as behind one
+ * address, the counts are compared with those of the lightest.
+ *
+ * <p>Among light clients, one with a recent request ranks above a new one, so that a journey that
+ * has begun finishes. A hash of the client orders each of those two groups, so every step and every
+ * server sheds the same clients. The hash changes every hour. This follows DAGOR (Zhou et al., SoCC
+ * 2018), with a queue's length in place of its admission level.
+ *
+ * <p>It takes 512 KiB. Thread-safe; a racing update may be lost. See journal/fairness.md.
+ */
+public final class ClientRanker {
+  /** More requests than one person's journey through an API has, retries included. */
+  public static final int DEFAULT_BURST_COUNT = 32;
+
+  /** The highest {@code burstCount}, which leaves a few levels below the highest count. */
+  public static final int MAX_BURST_COUNT = 4096;
+
+  private static final int ENTRY_COUNT = 1 << 16;
+  private static final long WINDOW_NANOS = SECONDS.toNanos(1);
+
+  /** An overload has ended once nothing has been shed for this long. */
+  private static final long OVERLOAD_NANOS = SECONDS.toNanos(2);
+
+  /** The lightest clients that count sent at least this share of the last window's requests. */
+  private static final double MIN_LIGHTEST_SHARE = 1.0 / 1024;
+
+  // The ranks of light clients. All are above that of an anonymous request, which is 0.5.
+  private static final double MIN_NEW_RANK = 0.51;
+  private static final double MIN_KNOWN_RANK = 0.8;
+  private static final double RANK_RANGE = 0.2;
+
+  private final ClientTable table = new ClientTable(ENTRY_COUNT);
+  private final int burstCount;
+  private final NanoClock clock;
+  private final InstantSource wallClock;
+
+  /** The requests of this window, by {@link #getWeightClass}. */
+  private final int[] requestCounts = new int[Short.SIZE + 1];
+
+  private volatile long windowEndNanos;
+  private volatile long overloadEndNanos;
+  private volatile int lightestClass;
+  private volatile long hourHash;
+
+  /** Creates a ranker with the default {@code burstCount} and the system's clocks. */
+  public ClientRanker() {
+    this(DEFAULT_BURST_COUNT, NanoClock.SYSTEM, InstantSource.system());
+  }
+
+  /**
+   * Creates a ranker that knows no client.
+   *
+   * @param burstCount 1 to {@link #MAX_BURST_COUNT}. Raise it if one page load has more requests
+   * @param wallClock makes all servers change the order of light clients together
+   */
+  public ClientRanker(int burstCount, NanoClock clock, InstantSource wallClock) {
+    if (burstCount < 1 || burstCount > MAX_BURST_COUNT) {
+      throw new IllegalArgumentException(
+          "burstCount must be in [1, " + MAX_BURST_COUNT + "], got " + burstCount);
+    }
+    this.burstCount = burstCount;
+    this.clock = clock;
+    this.wallClock = wallClock;
+    overloadEndNanos = clock.nanoTime();
+    windowEndNanos = overloadEndNanos;
+  }
+
+  /**
+   * Counts a request, and returns its priority. Exempt, background and anonymous requests keep
+   * {@code priority}, and so do the critical requests of a light client.
+   *
+   * @param priority what the request would have without this ranker
+   */
+  public Priority rankRequest(long clientId, Priority priority) {
+    if (priority.equals(Priority.EXEMPT)) {
+      return priority;
+    }
+    long nowNanos = clock.nanoTime();
+    if (nowNanos - windowEndNanos >= 0) {
+      startWindow(nowNanos);
+    }
+    int count = clientId == ClientIds.ANONYMOUS ? 0 : table.recordRequest(clientId, nowNanos);
+    requestCounts[getWeightClass(count)]++;
+    return selectPriority(clientId, count, priority, nowNanos);
+  }
+
+  /** Returns what {@link #rankRequest} would, without counting a request. */
+  public Priority predictPriority(long clientId, Priority priority) {
+    long nowNanos = clock.nanoTime();
+    return clientId == ClientIds.ANONYMOUS || priority.equals(Priority.EXEMPT)
+        ? priority
+        : selectPriority(clientId, table.getCount(clientId, nowNanos) + 1, priority, nowNanos);
+  }
+
+  /** Reports that a request was shed, here or by a later server. */
+  public void recordShed() {
+    overloadEndNanos = clock.nanoTime() + OVERLOAD_NANOS;
+  }
+
+  private Priority selectPriority(long clientId, int count, Priority priority, long nowNanos) {
+    if (clientId == ClientIds.ANONYMOUS || priority.isBestEffort()) {
+      return priority;
+    }
+    if (count <= burstCount) {
+      return priority.equals(Priority.NORMAL) ? rankLightClient(clientId, count > 1) : priority;
+    }
+    // Equally heavy clients can be in two adjacent classes.
+    int excess = getWeightClass(count) - (lightestClass == 0 ? 0 : lightestClass + 1);
+    if (excess <= 0) {
+      return priority;
+    }
+    boolean isOverloaded = nowNanos - overloadEndNanos < 0;
+    return Priority.ofDemotion(isOverloaded ? Math.min(1 + excess, Priority.MAX_DEMOTION) : 1);
+  }
+
+  private Priority rankLightClient(long clientId, boolean isKnown) {
+    double fraction = (ClientIds.mixBits(clientId ^ hourHash) >>> Integer.SIZE) * 0x1p-32;
+    return Priority.ofRank((isKnown ? MIN_KNOWN_RANK : MIN_NEW_RANK) + RANK_RANGE * fraction);
+  }
+
+  /** Returns 0 up to {@code burstCount}, 1 up to twice that, 2 up to four times that, and so on. */
+  private int getWeightClass(int count) {
+    return count <= burstCount
+        ? 0
+        : Integer.SIZE - Integer.numberOfLeadingZeros((count - 1) / burstCount);
+  }
+
+  private synchronized void startWindow(long nowNanos) {
+    if (nowNanos - windowEndNanos < 0) {
+      return;
+    }
+    windowEndNanos = nowNanos + WINDOW_NANOS;
+    hourHash = ClientIds.mixBits(~(wallClock.millis() / HOURS.toMillis(1)));
+    double minCount = MIN_LIGHTEST_SHARE * Arrays.stream(requestCounts).sum();
+    int weightClass = 0;
+    int lighterCount = requestCounts[0];
+    while (lighterCount < minCount) {
+      lighterCount += requestCounts[++weightClass];
+    }
+    lightestClass = weightClass;
+    Arrays.fill(requestCounts, 0);
+  }
+}
