@@ -1,4 +1,5 @@
 // The public API. It caches events in Redis, and tries each call to the inventory three times.
+import {createHmac} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {createClient} from '@redis/client';
 import {fetchJson, serveRoutes} from './http.js';
@@ -8,6 +9,7 @@ const ATTEMPT_TIMEOUT_MS = 600;
 const PAYMENT_TIMEOUT_MS = 5000;
 const CACHE_TTL_MS = 2000;
 const MAX_POLL_MS = 8000;
+const TOKEN_TTL_MS = 20_000;
 
 const redis = createClient({socket: {path: process.env.REDIS_SOCKET, reconnectStrategy: 100}, disableOfflineQueue: true});
 // While Redis is down, each read is a miss.
@@ -22,6 +24,16 @@ async function callInventory(method, path) {
   return [504, {error: 'the inventory did not answer'}];
 }
 
+function createToken(expiryMs) {
+  return `${expiryMs}.${createHmac('sha256', process.env.TOKEN_KEY).update(String(expiryMs)).digest('base64url')}`;
+}
+
+function hasValidToken(request) {
+  const token = request.headers.authorization?.replace('Bearer ', '') ?? '';
+  const expiryMs = parseInt(token, 10);
+  return expiryMs > Date.now() && token === createToken(expiryMs);
+}
+
 serveRoutes(process.argv[2], {
   async 'GET /events'(request, eventId) {
     const cached = await redis.get(`event:${eventId}`).catch(ignoreError);
@@ -31,9 +43,24 @@ serveRoutes(process.argv[2], {
     return [status, body];
   },
 
+  'GET /seats': (request, eventId) => callInventory('GET', `/events/${eventId}`),
+
   'POST /holds': (request, holdId, eventId) => callInventory('PUT', `/holds/${holdId}/${eventId}`),
 
   'POST /payments': async () => [200, await fetchJson(process.env.PAYMENT_PORT, 'POST', '/charges', PAYMENT_TIMEOUT_MS)],
+
+  'POST /sessions': (request, userId) =>
+    [200, {token: createToken(Date.now() + TOKEN_TTL_MS)}, {'Set-Cookie': `user=${userId}; Path=/; HttpOnly`}],
+
+  async 'POST /orders'(request, orderId, holdId) {
+    if (!hasValidToken(request)) return [401, {error: 'log in first'}];
+    await fetchJson(process.env.PAYMENT_PORT, 'POST', '/charges', PAYMENT_TIMEOUT_MS);
+    const [status, body] = await callInventory('PUT', `/orders/${orderId}/${holdId}`);
+    return status === 200 ? [303, body, {Location: `/receipts/${holdId}`}] : [status, body];
+  },
+
+  'GET /receipts': (request, holdId) =>
+    request.headers.cookie?.includes('user=') ? [200, {paidHoldId: holdId}] : [403, {error: 'no session cookie'}],
 
   async 'POST /photos'(request) {
     let byteCount = 0;

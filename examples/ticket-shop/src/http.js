@@ -4,18 +4,19 @@ import http from 'node:http';
 // The agent's timeout closes an idle connection before the server does.
 const agent = new http.Agent({keepAlive: true, timeout: 30_000});
 
-/** Serves `routes`, a map from "METHOD /first-segment" to a function that returns [status, body]. */
+/** Serves `routes`, a map from "METHOD /first-segment" to a function that returns [status, body, headers]. */
 export function serveRoutes(port, routes) {
   const server = http.createServer(async (request, response) => {
     const [, name, ...parameters] = request.url.split('/');
     const handler = routes[`${request.method} /${name}`] ?? (() => [404, {error: 'not found'}]);
-    let status, body;
+    let status, body, headers;
     try {
-      [status, body] = await handler(request, ...parameters);
+      [status, body, headers] = await handler(request, ...parameters);
     } catch (error) {
       [status, body] = [500, {error: error.message}];
     }
     response.statusCode = status;
+    for (const [header, value] of Object.entries(headers ?? {})) response.setHeader(header, value);
     response.setHeader('Content-Type', 'application/json').end(JSON.stringify(body));
   });
   server.keepAliveTimeout = 60_000;

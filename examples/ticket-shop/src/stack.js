@@ -1,8 +1,12 @@
 // Runs the four services. SIGHUP restarts them, which empties their queues.
 import {fork} from 'node:child_process';
+import {randomUUID} from 'node:crypto';
 import {once} from 'node:events';
 
 const SERVICES = [['inventory.js'], ['payments.js'], ['api.js', process.env.API_PORT_1], ['api.js', process.env.API_PORT_2]];
+
+// Both APIs inherit it, and sign their tokens with it.
+process.env.TOKEN_KEY = randomUUID();
 
 let children = [];
 

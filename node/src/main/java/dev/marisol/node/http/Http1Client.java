@@ -10,19 +10,15 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
-import java.io.UncheckedIOException;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +34,7 @@ public final class Http1Client {
   private final NettyEventLoop loop;
   private final InetSocketAddress address;
   private final String authority;
-  private final @Nullable SslContext tls;
+  private final @Nullable TlsClient tls;
   private final int maxBodyBytes;
   private final boolean variesLocalAddress;
 
@@ -47,8 +43,11 @@ public final class Http1Client {
 
   private record IdleConnection(Http1ClientSession session, long sinceNanos) {}
 
-  /** Receives exactly one call, on the loop and never inside {@link #send}. */
+  /** Receives exactly one response or failure, on the loop and never inside {@link #send}. */
   public interface ResponseHandler {
+    /** Precedes {@link #onResponse}, or a failure while the body arrives. */
+    default void onHeaders(HttpHeaders headers) {}
+
     /** {@code body} holds the first {@code maxBodyBytes} of a body that has arrived in full. */
     void onResponse(int statusCode, byte[] body);
 
@@ -84,7 +83,7 @@ public final class Http1Client {
     this.maxBodyBytes = maxBodyBytes;
     this.variesLocalAddress = variesLocalAddress;
     authority = origin.getRawAuthority();
-    tls = isSecure ? createTlsContext() : null;
+    tls = isSecure ? new TlsClient(address, ApplicationProtocolNames.HTTP_1_1) : null;
   }
 
   /**
@@ -138,23 +137,7 @@ public final class Http1Client {
 
   private void addTlsHandler(Channel channel) {
     if (tls != null) {
-      // On the loop, the handshakes of a burst would delay responses and so open more connections.
-      SslHandler handler =
-          tls.newHandler(
-              channel.alloc(),
-              address.getHostString(),
-              address.getPort(),
-              ForkJoinPool.commonPool());
-      handler.setHandshakeTimeoutMillis(0);
-      channel.pipeline().addLast(handler);
-    }
-  }
-
-  private static SslContext createTlsContext() {
-    try {
-      return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build();
-    } catch (SSLException exception) {
-      throw new UncheckedIOException("cannot initialize TLS", exception);
+      tls.addHandler(channel);
     }
   }
 }

@@ -128,6 +128,7 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
       loop.recordInput();
       current.statusCode = head.status().code();
       current.keepAlive = HttpUtil.isKeepAlive(head) && HttpUtil.isKeepAlive(current.request);
+      current.handler.onHeaders(head.headers());
     }
     if (message instanceof HttpContent chunk) {
       appendChunk(current, chunk.content());

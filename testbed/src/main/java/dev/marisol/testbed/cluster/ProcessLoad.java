@@ -15,10 +15,8 @@ import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
-import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.service.ServiceUnderTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,13 +29,8 @@ import java.util.stream.Collectors;
 
 /** The load generators of this host as real processes. Confined to the group's event loop. */
 final class ProcessLoad implements LoadControl {
-  /** In a collapse over https, every attempt costs a handshake; see journal/own-service.md. */
-  private static final double TLS_RATE_PER_GENERATOR = 150;
-
   /** Below this many requests/s, each generator has a lower rate, and so fewer open requests. */
   private static final double MIN_LARGE_COLLAPSE_RATE = 100_000;
-
-  private static final long BYTES_PER_GENERATOR = 1L << 30;
 
   private final ProcessGroup group;
   private final Scenario scenario;
@@ -60,22 +53,7 @@ final class ProcessLoad implements LoadControl {
   static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
     return Math.max(
         layout.generatorHostCount(),
-        Math.max(
-            KeyPartition.countGenerators(scenario, controls, layout.hostCount()),
-            countTlsGenerators(scenario)));
-  }
-
-  /** Returns 0 without https, and otherwise leaves half of the machine to the service. */
-  private static int countTlsGenerators(Scenario scenario) {
-    ServiceSpec service = scenario.service();
-    if (service == null
-        || service.urls().stream().noneMatch(url -> url.getScheme().equals("https"))) {
-      return 0;
-    }
-    Machine machine = Machine.detectLocal();
-    long maxCount = Math.min(machine.cores(), machine.memoryBytes() / BYTES_PER_GENERATOR) / 2;
-    double rate = scenario.workload().rateProfile().getMaxRate();
-    return (int) Math.min(maxCount, (long) Math.ceil(rate / TLS_RATE_PER_GENERATOR));
+        KeyPartition.countGenerators(scenario, controls, layout.hostCount()));
   }
 
   CompletableFuture<Void> startGenerators(ControlSet controls, Path runDirectory) {
@@ -159,7 +137,10 @@ final class ProcessLoad implements LoadControl {
             "generator-" + index,
             JvmCommand.buildGeneratorCommand(
                 GeneratorMain.class,
-                launch.partition().countLoops(scenario, launch.controls()),
+                // A service's loops share the open requests of one, and so need only its heap.
+                scenario.service() == null
+                    ? launch.partition().countLoops(scenario, launch.controls())
+                    : 1,
                 expectsLargeCollapse(launch.controls()),
                 ResourceEstimate.estimateJourneyBytes(scenario)
                     / launch.partition().generatorCount()));

@@ -26,7 +26,7 @@ final class AttemptRecorder {
     if (service != null) {
       history.writeServiceAttempt(
           attempt,
-          service.requests().indexOf(((ServiceRequest) request).kind()),
+          service.requests().indexOf(ServiceRequestFactory.getKind(request)),
           reply instanceof ServiceReply serviceReply
               ? serviceReply.response()
               : ServiceResponse.NONE);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -46,17 +47,20 @@ public final class GeneratorMain {
   private final List<RiderLoop> loops = new ArrayList<>();
   private volatile boolean isWarmingUp;
 
-  /** Set for a user's service, which has one loop. */
-  private @Nullable ServiceMonitor monitor;
-
   /** An event loop with its own connections and its share of the requests. */
   private static final class RiderLoop {
     final NettyEventLoop loop;
     final LoadGenerator generator;
+
+    /** Null for the chain. */
+    final @Nullable ServiceMonitor monitor;
+
+    volatile Map<String, Long> failureCounts = Map.of();
     volatile LoadCounts counts = LoadCounts.NONE;
     volatile long skippedCount;
 
-    RiderLoop(NettyEventLoop loop, LoadGenerator generator) {
+    RiderLoop(NettyEventLoop loop, LoadGenerator generator, @Nullable ServiceMonitor monitor) {
+      this.monitor = monitor;
       this.loop = loop;
       this.generator = generator;
     }
@@ -64,6 +68,7 @@ public final class GeneratorMain {
     void publishCounts() {
       counts = generator.getCounts();
       skippedCount = generator.getSkippedCount();
+      failureCounts = monitor == null ? Map.of() : monitor.getFailureCounts();
     }
   }
 
@@ -79,16 +84,24 @@ public final class GeneratorMain {
     for (int index = 0; index < loopCount; index++) {
       NettyEventLoop loop =
           NettyEventLoop.start("riders", PollSchedules.readEnvironment().getGeneratorSchedule());
+      ServiceMonitor monitor =
+          scenario.service() == null
+              ? null
+              : new ServiceMonitor(
+                  loop,
+                  scenario,
+                  Path.of(launch.runDirectory()),
+                  launch.partition().generatorIndex() + "-" + index);
       LoadGenerator generator =
           new LoadGenerator(
               loop,
-              createClients(loop, launch, scenario),
+              monitor == null ? createClients(loop, launch, scenario) : monitor.getClients(),
               scenario,
               launch.controls(),
               launch.partition(),
               new LoopShare(index, loopCount),
               history);
-      loops.add(new RiderLoop(loop, generator));
+      loops.add(new RiderLoop(loop, generator, monitor));
     }
   }
 
@@ -108,18 +121,13 @@ public final class GeneratorMain {
     Runtime.getRuntime().halt(0);
   }
 
-  private List<Caller> createClients(NettyEventLoop loop, GeneratorLaunch launch, Scenario scenario)
-      throws IOException {
-    if (scenario.service() == null) {
-      return launch.gateways().stream()
-          .map(
-              gateway ->
-                  createClient(loop, gateway.resolveTierAddress(), scenario, launch.shadowTrains()))
-          .toList();
-    }
-    String name = Integer.toString(launch.partition().generatorIndex());
-    monitor = new ServiceMonitor(loop, scenario, Path.of(launch.runDirectory()), name);
-    return monitor.getClients();
+  private List<Caller> createClients(
+      NettyEventLoop loop, GeneratorLaunch launch, Scenario scenario) {
+    return launch.gateways().stream()
+        .map(
+            gateway ->
+                createClient(loop, gateway.resolveTierAddress(), scenario, launch.shadowTrains()))
+        .toList();
   }
 
   private Caller createClient(
@@ -176,13 +184,13 @@ public final class GeneratorMain {
     if (command instanceof GeneratorCommand.WarmUp warmUp) {
       generator.warmUp(warmUp.load(), confirm);
     } else if (command instanceof GeneratorCommand.Measure measure) {
-      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::clearFailureCounts);
+      Optional.ofNullable(riders.monitor).ifPresent(ServiceMonitor::clearFailureCounts);
       generator.startMeasuring(measure.originNanos());
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
     } else {
-      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
+      Optional.ofNullable(riders.monitor).ifPresent(ServiceMonitor::close);
       generator.readBookings(confirm);
     }
   }
@@ -190,11 +198,15 @@ public final class GeneratorMain {
   private void reportProgress(RiderLoop riders) {
     riders.publishCounts();
     if (riders == loops.get(0)) {
-      sendEvent(
-          new GeneratorEvent.Progress(
-              sumCounts(), monitor == null ? Map.of() : monitor.getFailureCounts()));
+      sendEvent(new GeneratorEvent.Progress(sumCounts(), sumFailureCounts()));
     }
     riders.loop.schedule(PROGRESS_INTERVAL_NANOS, () -> reportProgress(riders));
+  }
+
+  private Map<String, Long> sumFailureCounts() {
+    return loops.stream()
+        .flatMap(riders -> riders.failureCounts.entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
   private LoadCounts sumCounts() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the requests of a population are, for the chain or for a user's service. {@link
  * JourneyEngine} decides when they are sent. Confined to one loop.
  */
-interface JourneyScript {
+public interface JourneyScript {
   /** What a rider does after an answer. */
   enum Continuation {
     /** Waits for the step's think time, and then sends the journey's next request. */

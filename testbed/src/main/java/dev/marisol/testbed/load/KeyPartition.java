@@ -5,6 +5,7 @@ import dev.marisol.testbed.scenario.Demand;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,10 +23,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double RATE_PER_GENERATOR = 50_000;
 
-  /**
-   * For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators, whose extra cost is small, and for
-   * a user's service, whose client takes more CPU.
-   */
+  /** For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators, whose extra cost is small. */
   private static final double LIGHT_RATE_PER_GENERATOR = 25_000;
 
   /**
@@ -41,6 +39,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
 
   /** A connection costs a loop about 90 microseconds. */
   private static final double HTTP1_ATTEMPT_RATE_PER_LOOP = 8000;
+
+  /** With its handshake, a connection costs 250 to 400 microseconds; see journal/https-load.md. */
+  private static final double TLS_ATTEMPT_RATE_PER_LOOP = 2000;
 
   /** After a switch, a second's worth of open attempts is refused, retried and answered at once. */
   private static final double RESCUE_RATE_PER_GENERATOR = 12_500;
@@ -68,7 +69,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** Returns how many generator processes a run on {@code hostCount} hosts needs in total. */
   public static int countGenerators(Scenario scenario, ControlSet controls, int hostCount) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
-    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+    if (hasConnectionPerAttempt(scenario)) {
       return Math.max(
           1,
           (int) Math.ceil(peakRate * countAttempts(scenario) / HTTP1_ATTEMPT_RATE_PER_GENERATOR));
@@ -78,9 +79,6 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     if (scenario.switchesControls(controls)) {
       double nominalRate = scenario.workload().rateProfile().getMaxRate();
       return Math.max(lightCount, (int) Math.ceil(nominalRate / RESCUE_RATE_PER_GENERATOR));
-    }
-    if (scenario.service() != null) {
-      return lightCount;
     }
     boolean isDense =
         hostCount == 1
@@ -96,9 +94,6 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    * popular keys give it far more than an even share of the peak load.
    */
   public int countLoops(Scenario scenario, ControlSet controls) {
-    if (scenario.service() != null) {
-      return 1;
-    }
     OfferedLoad load = OfferedLoad.fromScenario(scenario);
     KeyTables tables = new KeyTables(scenario);
     OwnedKeys keys = new OwnedKeys(scenario, tables, this);
@@ -115,8 +110,10 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
       peakRate = Math.max(peakRate, level.rate() * share);
     }
     double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
-    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
-      ratePerLoop = Math.min(ratePerLoop, HTTP1_ATTEMPT_RATE_PER_LOOP / countAttempts(scenario));
+    if (hasConnectionPerAttempt(scenario)) {
+      double attemptRate =
+          usesTls(scenario) ? TLS_ATTEMPT_RATE_PER_LOOP : HTTP1_ATTEMPT_RATE_PER_LOOP;
+      ratePerLoop = Math.min(ratePerLoop, attemptRate / countAttempts(scenario));
     }
     return Math.max(1, (int) Math.ceil(peakRate / ratePerLoop - TOLERATED_EXCESS));
   }
@@ -133,6 +130,16 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
                     * Math.max(0, population.rider().calls().retries() - USUAL_RETRY_COUNT)
                     / (USUAL_RETRY_COUNT + 1))
         .sum();
+  }
+
+  private static boolean hasConnectionPerAttempt(Scenario scenario) {
+    return scenario.service() != null
+        || scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
+  }
+
+  private static boolean usesTls(Scenario scenario) {
+    ServiceSpec service = scenario.service();
+    return service != null && service.urls().stream().anyMatch(ServiceSpec::usesTls);
   }
 
   /** Returns the attempts of a request to size for. The bounds keep the process count sane. */

@@ -102,7 +102,11 @@ public final class LoadGenerator {
                 .hasKeyAffinity(),
             partition,
             share);
-    measuredScript = selectScript(RequestFactory.MEASURED);
+    ServiceSpec service = scenario.service();
+    measuredScript =
+        service == null
+            ? RequestFactory.MEASURED
+            : new ServiceRequestFactory(service, partition, loop::nanoTime);
     measuredArrivals =
         PeriodArrivals.create(
             sources,
@@ -117,8 +121,11 @@ public final class LoadGenerator {
     warmUpCount++;
     double rate = warmUp.rateFactor() * scenario.workload().rateProfile().getMaxRate();
     OfferedLoad load = OfferedLoad.fromConstantRate(rate);
+    // The clients of a service keep the cookies and tokens of the warm-up.
     JourneyScript script =
-        selectScript(new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-"));
+        scenario.service() == null
+            ? new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-")
+            : measuredScript;
     PeriodArrivals arrivals =
         PeriodArrivals.create(
             sources,
@@ -201,13 +208,6 @@ public final class LoadGenerator {
 
   public LoadCounts getCounts() {
     return measuredPeriod == null ? LoadCounts.NONE : measuredPeriod.getCounts();
-  }
-
-  private JourneyScript selectScript(RequestFactory chainRequests) {
-    ServiceSpec service = scenario.service();
-    return service == null
-        ? chainRequests
-        : new ServiceRequestFactory(service, context.partition());
   }
 
   private LoadPeriod getMeasuredPeriod() {

@@ -160,10 +160,12 @@ final class LoadPeriod {
 
   private void sendRequest(
       int population, Arrival request, Message message, @Nullable RequestObserver observer) {
-    if (message instanceof ServiceRequest serviceRequest) {
+    if (script instanceof ServiceRequestFactory) {
       // A step may send another kind of request, such as a login.
       clients[population].sendRequest(
-          request.withBooking(serviceRequest.kind().critical()), message, observer);
+          request.withBooking(ServiceRequestFactory.getKind(message).critical()),
+          message,
+          observer);
     } else {
       clients[population].sendRequest(request, message, observer);
       readBack.onArrival(request);

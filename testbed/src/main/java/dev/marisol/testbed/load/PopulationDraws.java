@@ -126,13 +126,13 @@ final class PopulationDraws {
 
   /** Returns the identity of a rider that keeps it. */
   long drawClientId(RiderState rider) {
-    return toClientId(drawIndex(rider, CLIENT_STREAM, population.clientCount()));
+    return population.getClientId(drawIndex(rider, CLIENT_STREAM, population.clientCount()));
   }
 
   /** Returns the identity in one attempt of a rider that changes it. */
   long drawRotatingClientId(long requestId, int attemptIndex) {
     long hash = LoadSeeds.deriveSeed(seed + requestId, ATTEMPT_STREAM + attemptIndex);
-    return toClientId(Math.floorMod(hash, ROTATING_ID_COUNT));
+    return population.getClientId(Math.floorMod(hash, ROTATING_ID_COUNT));
   }
 
   /** Returns the time from the answer to the current request of {@code rider} to its next one. */
@@ -155,10 +155,6 @@ final class PopulationDraws {
   long drawRefreshDelayNanos(RiderState rider) {
     long meanNanos = population.refreshDelay().toNanos();
     return meanNanos / 2 + drawIndex(rider, REFRESH_STREAM + rider.sentCount, meanNanos + 1);
-  }
-
-  private long toClientId(long clientIndex) {
-    return 1 + clientIndex * Population.MAX_COUNT + population.index();
   }
 
   private long drawIndex(RiderState rider, long streamId, long count) {

@@ -9,6 +9,8 @@ import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -30,28 +32,33 @@ final class ServiceClients {
         InetAddress::getAllByName,
         address ->
             switch (protocol) {
-              case HTTP1 ->
-                  new Http1Caller(
-                      new Http1Client(loop, url, address, maxBodyBytes), url.getRawPath());
+              case HTTP1 -> new Http1Caller(new Http1Client(loop, url, address, maxBodyBytes), url);
               case H2C -> new ServiceHttp2Client(loop, url, address, maxBodyBytes);
             });
   }
 
-  private record Http1Caller(Http1Client client, String basePath) implements Caller {
+  private record Http1Caller(Http1Client client, URI url) implements Caller {
     @Override
     public void call(
         Message message, RequestContext context, long timeoutNanos, ReplyHandler handler) {
       ServiceRequest request = (ServiceRequest) message;
       client.send(
           request.method(),
-          basePath + request.path(),
+          request.getTarget(url),
           request.headers(),
           request.body().getBytes(StandardCharsets.UTF_8),
           timeoutNanos,
           new Http1Client.ResponseHandler() {
+            private HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
+
+            @Override
+            public void onHeaders(HttpHeaders received) {
+              headers = received;
+            }
+
             @Override
             public void onResponse(int statusCode, byte[] body) {
-              handler.onReply(request.judgeResponse(statusCode, body));
+              handler.onReply(request.judgeResponse(url, statusCode, headers::getAll, body));
             }
 
             @Override

@@ -2,12 +2,15 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Timer;
+import dev.marisol.node.http.TlsClient;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
+import dev.marisol.runtime.netty.WriteBatcher;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,6 +21,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
@@ -27,6 +31,9 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrame;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.ByteArrayOutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -35,12 +42,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls a user's service over h2c with prior knowledge. Riders are separate apps, so a connection
- * carries one request at a time, and a failure closes it. On a shared connection, its stream limit
- * and its TCP backoff would hold back all riders.
+ * Calls a user's service over HTTP/2: with prior knowledge for http, and with ALPN for https.
+ * Riders are separate apps, so a connection carries one request at a time, and a failure closes it.
+ * On a shared connection, its stream limit and its TCP backoff would hold back all riders.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream.
 final class ServiceHttp2Client implements Caller {
@@ -53,6 +61,7 @@ final class ServiceHttp2Client implements Caller {
   private final URI url;
   private final InetSocketAddress address;
   private final int maxBodyBytes;
+  private final @Nullable TlsClient tls;
 
   /** The most recently used is first. */
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
@@ -62,6 +71,7 @@ final class ServiceHttp2Client implements Caller {
     this.loop = loop;
     this.url = url;
     this.address = address;
+    tls = ServiceSpec.usesTls(url) ? new TlsClient(address, ApplicationProtocolNames.HTTP_2) : null;
   }
 
   @Override
@@ -101,8 +111,21 @@ final class ServiceHttp2Client implements Caller {
         new ChannelInboundHandlerAdapter() {
           @Override
           public void channelActive(ChannelHandlerContext context) {
-            Sockets.shortenFinTimeout(context.channel());
-            loop.execute(() -> firstExchange.openStream(context.channel()));
+            if (tls == null) {
+              loop.execute(() -> firstExchange.openStream(context.channel()));
+            }
+          }
+
+          @Override
+          public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+              String protocol = context.pipeline().get(SslHandler.class).applicationProtocol();
+              if (ApplicationProtocolNames.HTTP_2.equals(protocol)) {
+                loop.execute(() -> firstExchange.openStream(context.channel()));
+              } else {
+                Sockets.close(context.channel());
+              }
+            }
           }
 
           @Override
@@ -113,13 +136,17 @@ final class ServiceHttp2Client implements Caller {
     return Sockets.connect(
         loop,
         address,
-        channel ->
-            channel
-                .pipeline()
-                .addLast(
-                    codec,
-                    new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
-                    lifecycle),
+        channel -> {
+          WriteBatcher.install(loop, channel, Long.MAX_VALUE);
+          Sockets.shortenFinTimeout(channel);
+          if (tls != null) {
+            tls.addHandler(channel);
+          }
+          channel
+              .pipeline()
+              .addLast(
+                  codec, new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()), lifecycle);
+        },
         cause ->
             firstExchange.failExchange(
                 cause == Sockets.CloseCause.NO_LOCAL_SOCKET
@@ -136,6 +163,7 @@ final class ServiceHttp2Client implements Caller {
     private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
     private @Nullable Channel connection;
     private @Nullable Channel stream;
+    private Http2Headers responseHeaders = EmptyHttp2Headers.INSTANCE;
     private int statusCode;
     private boolean isFinished;
 
@@ -165,7 +193,7 @@ final class ServiceHttp2Client implements Caller {
               .method(request.method())
               .scheme(url.getScheme())
               .authority(request.headers().getOrDefault("host", url.getRawAuthority()))
-              .path(url.getRawPath() + request.path());
+              .path(request.getTarget(url));
       request.headers().forEach(headers::set);
       byte[] body = request.body().getBytes(StandardCharsets.UTF_8);
       channel.write(new DefaultHttp2HeadersFrame(headers, body.length == 0));
@@ -185,8 +213,11 @@ final class ServiceHttp2Client implements Caller {
         isLast = data.isEndStream();
       } else if (frame instanceof Http2HeadersFrame head) {
         loop.recordInput();
-        statusCode =
-            head.headers().getInt(Http2Headers.PseudoHeaderName.STATUS.value(), statusCode);
+        // Trailers have no status.
+        if (head.headers().status() != null) {
+          responseHeaders = head.headers();
+          statusCode = responseHeaders.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
+        }
         isLast = head.isEndStream();
       }
       if (isLast && statusCode >= HttpURLConnection.HTTP_OK) {
@@ -195,13 +226,20 @@ final class ServiceHttp2Client implements Caller {
           connection = null;
         }
         finishExchange(
-            () -> handler.onReply(request.judgeResponse(statusCode, responseBody.toByteArray())));
+            () ->
+                handler.onReply(
+                    request.judgeResponse(
+                        url, statusCode, this::listHeaderValues, responseBody.toByteArray())));
       }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       failExchange(CallFailure.CONNECTION_LOST);
+    }
+
+    private List<String> listHeaderValues(String name) {
+      return responseHeaders.getAll(name).stream().map(CharSequence::toString).toList();
     }
 
     void failExchange(CallFailure failure) {

@@ -25,8 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Creates one process's clients of a user's service, and observes all of their attempts, those of
- * the warm-up too. Confined to the loop.
+ * Creates one event loop's clients of a user's service, and observes all of their attempts, those
+ * of the warm-up too. Confined to the loop.
  */
 public final class ServiceMonitor implements Closeable {
   /** Matches the files with the ids of the answered critical requests. An id may be repeated. */
@@ -39,13 +39,13 @@ public final class ServiceMonitor implements Closeable {
   private final Writer answeredIds;
   private final Map<String, Long> failureCountsByLabel = new HashMap<>();
 
-  /** Writes ids only for {@code service.verify}, to a file with {@code processName} in its name. */
-  public ServiceMonitor(
-      NettyEventLoop loop, Scenario scenario, Path runDirectory, String processName)
+  /** Writes ids only for {@code service.verify}, to a file with {@code loopName} in its name. */
+  public ServiceMonitor(NettyEventLoop loop, Scenario scenario, Path runDirectory, String loopName)
       throws IOException {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     boolean checksBodies =
-        service.requests().stream().anyMatch(kind -> kind.expected().body().hasChecks());
+        service.requests().stream()
+            .anyMatch(kind -> kind.expected().body().hasChecks() || !kind.extractions().isEmpty());
     int maxBodyBytes = checksBodies ? ExpectedResponse.MAX_BODY_BYTES : 0;
     Scenario.Rider.Protocol protocol = scenario.rider().protocol();
     clients =
@@ -54,7 +54,7 @@ public final class ServiceMonitor implements Closeable {
                 url ->
                     observeClient(ServiceClients.createClient(loop, url, protocol, maxBodyBytes)))
             .toList();
-    Path idFile = runDirectory.resolve(ID_FILE_GLOB.replace("*", processName));
+    Path idFile = runDirectory.resolve(ID_FILE_GLOB.replace("*", loopName));
     OutputStream output =
         service.verify().isEmpty()
             ? OutputStream.nullOutputStream()
@@ -114,7 +114,7 @@ public final class ServiceMonitor implements Closeable {
       ServiceReply reply = (ServiceReply) message;
       if (!reply.isAnswer()) {
         failureCountsByLabel.merge(reply.getLabel(), 1L, Long::sum);
-      } else if (request.kind().critical()) {
+      } else if (request.kind().critical() && !reply.details().isIntermediate()) {
         writeId(request.id());
       }
       handler.onReply(reply);

@@ -1,71 +1,127 @@
 package dev.marisol.testbed.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.Queued;
 import dev.marisol.testbed.scenario.ExpectedBody;
-import dev.marisol.testbed.scenario.ExpectedResponse;
+import dev.marisol.testbed.scenario.Extraction;
+import dev.marisol.testbed.scenario.ResponseBody;
 import dev.marisol.testbed.scenario.ServiceSpec;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.InflaterInputStream;
-import org.apache.commons.io.IOUtils;
+import java.util.function.Function;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to a user's service. Its texts may hold secrets, so it never prints them.
  *
+ * @param headers by their names in lower case
  * @param expectedBody that of {@code kind}, with its placeholders filled
  */
 public record ServiceRequest(
     ServiceSpec.RequestSpec kind,
     long id,
+    String method,
     String path,
     Map<String, String> headers,
     String body,
-    ExpectedBody expectedBody)
+    ExpectedBody expectedBody,
+    SessionRules rules)
     implements Message {
+  static final String TICKET_HEADER = "queue-ticket";
 
-  /** The low bits of the first byte of a zlib stream name its compression method. */
-  private static final int ZLIB_METHOD_MASK = 0x0f;
+  /** Bounds the memory of a journey. Few servers accept a longer header. */
+  private static final int MAX_VALUE_LENGTH = 16_384;
 
-  String method() {
-    return kind.method();
+  /** Returns the path and query to send to {@code url}. */
+  String getTarget(URI url) {
+    return rules.redirectCount() > 0 ? path : url.getRawPath() + path;
   }
 
-  ServiceReply judgeResponse(int statusCode, byte[] responseBody) {
-    boolean hasExpectedStatus = kind.expected().acceptsStatus(statusCode);
-    Optional<String> bodyProblem =
-        hasExpectedStatus && kind.expected().checksBodyOf(statusCode)
-            ? expectedBody.findProblem(new String(decompressBody(responseBody), UTF_8))
+  /** {@code headersByName} gives the values of a header of the response from {@code url}. */
+  ServiceReply judgeResponse(
+      URI url, int statusCode, Function<String, List<String>> headersByName, byte[] responseBody) {
+    if (!kind.expected().acceptsStatus(statusCode)) {
+      ServiceReply.Details details =
+          rules.hasSession()
+              ? inspectUnexpectedResponse(url, statusCode, headersByName)
+              : ServiceReply.Details.NONE;
+      return new ServiceReply(
+          new ServiceResponse(statusCode, false), details.isIntermediate(), "", details);
+    }
+    Map<String, String> values = new HashMap<>();
+    Optional<String> problem =
+        kind.expected().isPrimaryStatus(statusCode)
+            ? readAnswer(headersByName, new ResponseBody(responseBody), values)
             : Optional.empty();
     return new ServiceReply(
-        new ServiceResponse(statusCode, bodyProblem.isPresent()),
-        hasExpectedStatus && bodyProblem.isEmpty(),
-        bodyProblem.orElse(""));
+        new ServiceResponse(statusCode, problem.isPresent()),
+        problem.isEmpty(),
+        problem.orElse(""),
+        rules.hasSession()
+            ? new ServiceReply.Details(values, headersByName.apply("set-cookie"), null, false, null)
+            : ServiceReply.Details.NONE);
   }
 
-  /** Returns as much of a gzip or deflate {@code body} as can be decoded, or else {@code body}. */
-  private static byte[] decompressBody(byte[] body) {
-    boolean isGzip = body.length > 0 && body[0] == (byte) GZIPInputStream.GZIP_MAGIC;
-    if (!isGzip && (body.length == 0 || (body[0] & ZLIB_METHOD_MASK) != Deflater.DEFLATED)) {
-      return body;
+  /** Adds the extracted values to {@code values}, or returns why the response is no answer. */
+  private Optional<String> readAnswer(
+      Function<String, List<String>> headersByName,
+      ResponseBody responseBody,
+      Map<String, String> values) {
+    Optional<String> problem =
+        expectedBody.hasChecks() ? expectedBody.findProblem(responseBody) : Optional.empty();
+    if (problem.isPresent()) {
+      return problem;
     }
-    ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-    InputStream encoded = new ByteArrayInputStream(body);
-    try (InputStream input =
-        isGzip ? new GZIPInputStream(encoded) : new InflaterInputStream(encoded)) {
-      IOUtils.copyLarge(input, decoded, 0, ExpectedResponse.MAX_BODY_BYTES);
-    } catch (IOException e) {
-      // The body is not compressed, or only its first MAX_BODY_BYTES were kept.
+    for (Map.Entry<String, Extraction> entry : kind.extractions().entrySet()) {
+      Optional<String> value = entry.getValue().findValue(headersByName, responseBody);
+      if (value.isEmpty() || value.get().length() > MAX_VALUE_LENGTH) {
+        return Optional.of(
+            "it has no value of at most %d characters for extract.%s"
+                .formatted(MAX_VALUE_LENGTH, entry.getKey()));
+      }
+      values.put(entry.getKey(), value.get());
     }
-    return decoded.size() == 0 ? body : decoded.toByteArray();
+    return Optional.empty();
+  }
+
+  private ServiceReply.Details inspectUnexpectedResponse(
+      URI url, int statusCode, Function<String, List<String>> headersByName) {
+    String requestUrl =
+        url.getScheme()
+            + "://"
+            + headers.getOrDefault("host", url.getRawAuthority())
+            + getTarget(url);
+    return new ServiceReply.Details(
+        Map.of(),
+        headersByName.apply("set-cookie"),
+        rules
+            .findRedirectTarget(statusCode, requestUrl, headersByName.apply("location"))
+            .orElse(null),
+        rules.mayLogIn() && statusCode == HttpURLConnection.HTTP_UNAUTHORIZED,
+        statusCode == HttpURLConnection.HTTP_UNAVAILABLE ? findTicket(headersByName) : null);
+  }
+
+  private static @Nullable Queued findTicket(Function<String, List<String>> headersByName) {
+    List<String> tickets = headersByName.apply(TICKET_HEADER);
+    return tickets.isEmpty()
+        ? null
+        : new Queued(
+            RequestTemplate.encodeForHeader(tickets.get(0)),
+            MILLISECONDS.toNanos(readNumber(headersByName.apply("queue-wait-ms"))),
+            SECONDS.toNanos(Math.max(1, readNumber(headersByName.apply("retry-after")))));
+  }
+
+  private static int readNumber(List<String> headerValues) {
+    return headerValues.isEmpty() ? 0 : NumberUtils.toInt(headerValues.get(0));
   }
 
   @Override

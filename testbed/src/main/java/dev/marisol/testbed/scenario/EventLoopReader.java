@@ -31,8 +31,9 @@ final class EventLoopReader {
     double gatewayRate =
         plannedRate / root.get("topology").get("gateways").readInt(1, Integer.MAX_VALUE);
     boolean isHttp1 =
-        root.get("rider").get("protocol").readEnum(Scenario.Rider.Protocol.class)
-            == Scenario.Rider.Protocol.HTTP1;
+        root.get("service").isAbsent()
+            && root.get("rider").get("protocol").readEnum(Scenario.Rider.Protocol.class)
+                == Scenario.Rider.Protocol.HTTP1;
     double neededCount = gatewayRate / (isHttp1 ? HTTP1_RATE_PER_LOOP : H2C_RATE_PER_LOOP);
     double maxCount =
         gateway.get("cpu").isAbsent()

@@ -1,16 +1,11 @@
 package dev.marisol.testbed.scenario;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.Strings;
 
 /**
  * What the body of an answer must satisfy. The texts have placeholders until {@link #fillTexts}.
@@ -27,13 +22,6 @@ public record ExpectedBody(
   public static final ExpectedBody ANY = new ExpectedBody("", List.of(), List.of(), false);
 
   static final List<String> KEYS = List.of("body_contains", "body_excludes", "json", "graphql");
-
-  private static final ObjectReader JSON_READER =
-      new ObjectMapper()
-          .readerFor(JsonNode.class)
-          .withFeatures(
-              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   /**
    * Reads {@link #KEYS} from {@code expect}; {@code looksLikeGraphQl} is the default of {@code
@@ -87,21 +75,19 @@ public record ExpectedBody(
   }
 
   /** Returns why {@code body} is no answer. The reason quotes no text, since that may be secret. */
-  public Optional<String> findProblem(String body) {
-    if (!body.contains(requiredText)) {
+  public Optional<String> findProblem(ResponseBody body) {
+    if (!body.getText().contains(requiredText)) {
       return Optional.of("it lacks the text of expect.body_contains");
     }
-    if (excludedTexts.stream().anyMatch(body::contains)) {
+    if (excludedTexts.stream().anyMatch(body.getText()::contains)) {
       return Optional.of("it has a text of expect.body_excludes");
     }
     return isGraphQl || !conditions.isEmpty() ? findJsonProblem(body) : Optional.empty();
   }
 
-  private Optional<String> findJsonProblem(String body) {
-    JsonNode document;
-    try {
-      document = JSON_READER.readValue(Strings.CS.removeStart(body, "\uFEFF"));
-    } catch (JsonProcessingException e) {
+  private Optional<String> findJsonProblem(ResponseBody body) {
+    JsonNode document = body.findJson().orElse(null);
+    if (document == null) {
       return Optional.of(
           "it is not JSON of at most 1 MiB, which expect.json and expect.graphql need");
     }

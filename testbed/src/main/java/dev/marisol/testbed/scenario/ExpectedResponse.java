@@ -25,11 +25,14 @@ public record ExpectedResponse(Set<Integer> statusCodes, ExpectedBody body) {
         : statusCodes.contains(statusCode);
   }
 
-  /** {@link #body} describes a success, and not the 404 or 409 that may be expected besides. */
-  public boolean checksBodyOf(int statusCode) {
+  /**
+   * Returns whether an answer with {@code statusCode} is what the request is for, and not the 404
+   * or 409 that may be expected besides. Only such an answer is checked, and has values to extract.
+   */
+  public boolean isPrimaryStatus(int statusCode) {
     boolean expectsSuccess =
         statusCodes.isEmpty() || statusCodes.stream().anyMatch(ExpectedResponse::isSuccess);
-    return body.hasChecks() && (isSuccess(statusCode) || !expectsSuccess);
+    return isSuccess(statusCode) || !expectsSuccess;
   }
 
   private static boolean isSuccess(int statusCode) {

@@ -45,6 +45,16 @@ public record Population(
     return journey == null ? 0 : startRate * journey.getMeanDuration().toNanos() / 1e9;
   }
 
+  /** Returns the identity of a client, which is positive and belongs to no other population. */
+  public long getClientId(long clientIndex) {
+    return 1 + clientIndex * MAX_COUNT + index;
+  }
+
+  /** The inverse of {@link #getClientId}. */
+  public static long getClientIndex(long clientId) {
+    return (clientId - 1) / MAX_COUNT;
+  }
+
   /** Returns the number of requests that one start causes in a healthy run. */
   public int countRequestsPerStart() {
     return journey == null ? 1 : journey.countRequests();

@@ -3,13 +3,9 @@ package dev.marisol.testbed.scenario;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -35,34 +31,10 @@ final class ServiceReader {
           "workload.train_skew",
           "workload.day_skew");
 
-  private static final List<String> METHODS =
-      List.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS");
-  private static final List<String> FRAMING_HEADERS =
-      List.of(
-          "content-length",
-          "transfer-encoding",
-          "connection",
-          "keep-alive",
-          "proxy-connection",
-          "te",
-          "upgrade");
-  private static final Pattern HEADER_NAME = Pattern.compile("[-!#$%&'*+.^_`|~0-9A-Za-z]+");
-  private static final Pattern PATH = Pattern.compile("/[!-~&&[^{}#]]*");
-  private static final Pattern GRAPHQL_PATH =
-      Pattern.compile("(?i)[^?]*/graphql(\\.json)?/?(\\?|$)");
-
-  /** Matches a document that starts with a selection or an operation, bare or in a JSON member. */
-  private static final Pattern GRAPHQL_BODY =
-      Pattern.compile(
-          "(^|\"query\"\\s*:\\s*\")(\\s|\\\\[nrt])*+((query|mutation|fragment)\\b[^\"]*?)?\\{(\\s|\\\\[nrt])*+[A-Za-z_.]");
-
-  private static final Pattern UNDECODED_CODING = Pattern.compile("(?i)\\b(br|zstd)\\b|\\*");
   private static final int MAX_ENTRIES = 100;
   private static final String CONTROLS_PREFIX = "controls_";
-  private static final int MAX_NAME_LENGTH = 60;
   private static final int MAX_PORT = 65_535;
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(4);
-  private static final double SHARE_TOLERANCE = 0.011;
 
   private ServiceReader() {}
 
@@ -72,16 +44,31 @@ final class ServiceReader {
     if (section.isAbsent()) {
       return null;
     }
-    section.rejectUnknownKeys(List.of("url", "keys", "warm_up", "requests", "reset", "verify"));
+    section.rejectUnknownKeys(
+        List.of(
+            "url", "keys", "warm_up", "requests", "login", "redirect_origins", "reset", "verify"));
     checkOtherKeys(root);
     Field warmUp = section.get("warm_up");
+    ServiceRequestReader requests = new ServiceRequestReader(root);
     return new ServiceSpec(
         readEntries(section.get("url")).stream().map(ServiceReader::readUrl).toList(),
         ServiceKeys.readKeys(section.get("keys")),
         warmUp.isAbsent() ? DEFAULT_WARM_UP : warmUp.readDuration(Duration.ZERO),
-        readRequests(section.get("requests")),
+        requests.readRequests(),
+        requests.readLoginName(),
+        readRedirectOrigins(section.get("redirect_origins"), root),
         readCommand(section.get("reset")),
         readCommand(section.get("verify")));
+  }
+
+  private static List<URI> readRedirectOrigins(Field list, Field root) {
+    if (list.isAbsent()) {
+      return List.of();
+    }
+    if (root.get("populations").readList().isEmpty()) {
+      throw list.createError("needs populations, since other riders follow no redirect");
+    }
+    return list.readOneOrMore().stream().map(ServiceReader::readUrl).toList();
   }
 
   private static List<String> readCommand(Field field) {
@@ -97,12 +84,19 @@ final class ServiceReader {
     return KeyPaths.replaceValue(document, "rider.protocol", getProtocol(root).value());
   }
 
-  /** A service is reached over HTTP/1.1 unless the scenario says otherwise. */
+  /**
+   * A service is reached over HTTP/1.1 unless the scenario says otherwise. {@code h2}, the name of
+   * HTTP/2 over TLS, means the same as {@code h2c}, since each URL's scheme decides on TLS.
+   */
   static Field getProtocol(Field root) {
     Field protocol = root.get("rider").get("protocol");
-    return ScenarioDocument.isDefault(protocol)
-        ? new Field(protocol.path(), new Value.Scalar(protocol.value().origin(), "http1"))
-        : protocol;
+    String name =
+        ScenarioDocument.isDefault(protocol)
+            ? "http1"
+            : protocol.readChoice(List.of("http1", "h2", "h2c"));
+    return new Field(
+        protocol.path(),
+        new Value.Scalar(protocol.value().origin(), name.equals("h2") ? "h2c" : name));
   }
 
   /** An expectation without {@code controls_off} or {@code controls_on} is that of the latter. */
@@ -122,7 +116,8 @@ final class ServiceReader {
 
   private static Expectation readExpectation(Field entry, ServiceSpec service) {
     Expectation expectation = Expectation.readExpectation(entry);
-    if (expectation.limits().maxLostBookings() != null && service.sumShares(true) == 0) {
+    if (expectation.limits().maxLostBookings() != null
+        && service.requests().stream().noneMatch(ServiceSpec.RequestSpec::critical)) {
       throw entry
           .get("max_lost_bookings")
           .createError("needs a request with critical: true and a share above 0");
@@ -137,12 +132,6 @@ final class ServiceReader {
         throw field.createError("describes the chain, and must not be set together with service");
       }
     }
-    Field protocol = getProtocol(root);
-    if (protocol.readText().equals("h2c")
-        && root.get("service").get("url").readOneOrMore().stream()
-            .anyMatch(url -> url.readText().startsWith("https"))) {
-      throw protocol.createError("must be http1 for an https URL");
-    }
     Field workload = root.get("workload");
     if (ScenarioDocument.isDefault(workload.get("rate"))
         && workload.get("rate_profile").readList().isEmpty()) {
@@ -152,7 +141,7 @@ final class ServiceReader {
     }
   }
 
-  private static List<Field> readEntries(Field list) {
+  static List<Field> readEntries(Field list) {
     if (list.readOneOrMore().size() > MAX_ENTRIES) {
       throw list.createError("must have at most " + MAX_ENTRIES + " entries");
     }
@@ -179,81 +168,5 @@ final class ServiceReader {
     } catch (URISyntaxException e) {
       throw field.createError(requirement);
     }
-  }
-
-  private static List<ServiceSpec.RequestSpec> readRequests(Field list) {
-    List<Field> entries = readEntries(list);
-    List<ServiceSpec.RequestSpec> requests =
-        entries.stream().map(entry -> readRequest(entry, 1.0 / entries.size())).toList();
-    double sum = requests.stream().mapToDouble(ServiceSpec.RequestSpec::share).sum();
-    if (Math.abs(sum - 1) > SHARE_TOLERANCE) {
-      throw list.createError(
-          "must have shares that add up to 1 (their sum is " + (float) sum + ")");
-    }
-    return requests.stream().filter(request -> request.share() > 0).toList();
-  }
-
-  private static ServiceSpec.RequestSpec readRequest(Field entry, double defaultShare) {
-    entry.rejectUnknownKeys(
-        List.of("name", "method", "path", "headers", "body", "share", "critical", "expect"));
-    String path = Placeholders.readTemplate(entry.get("path"));
-    if (!PATH.matcher(Placeholders.PATTERN.matcher(path).replaceAll("0")).matches()) {
-      throw entry
-          .get("path")
-          .createError(
-              "must start with /, be URL-encoded, and have no placeholder but {key} and {id}, or a ${VARIABLE}");
-    }
-    String method =
-        entry.get("method").isAbsent() ? "GET" : entry.get("method").readChoice(METHODS);
-    Map<String, String> headers = readHeaders(entry.get("headers"));
-    String body = entry.get("body").isAbsent() ? "" : Placeholders.readTemplate(entry.get("body"));
-    Field expect = entry.get("expect");
-    ExpectedResponse expected =
-        ExpectedResponse.readExpectedResponse(expect, looksLikeGraphQl(method, path, body));
-    if (method.equals("HEAD") && expected.body().hasChecks()) {
-      throw expect.createError("must have none of " + ExpectedBody.KEYS + " for HEAD");
-    }
-    if (!expected.body().excludedTexts().isEmpty()
-        && UNDECODED_CODING.matcher(headers.getOrDefault("accept-encoding", "")).find()) {
-      throw expect
-          .get("body_excludes")
-          .createError(
-              "needs an Accept-Encoding of only gzip and deflate, since no other coding is decoded");
-    }
-    return new ServiceSpec.RequestSpec(
-        entry.get("name").isAbsent() ? entry.path() : entry.get("name").readLine(MAX_NAME_LENGTH),
-        method,
-        path,
-        headers,
-        body,
-        entry.get("share").isAbsent() ? defaultShare : entry.get("share").readDouble(0, 1),
-        !entry.get("critical").isAbsent() && entry.get("critical").readBoolean(),
-        expected);
-  }
-
-  /** A request is GraphQL by the conventional name of the endpoint, or by the query in its body. */
-  private static boolean looksLikeGraphQl(String method, String path, String body) {
-    return (method.equals("POST") || (method.equals("GET") && path.contains("?")))
-        && (GRAPHQL_PATH.matcher(path).lookingAt()
-            || GRAPHQL_BODY.matcher(Placeholders.PATTERN.matcher(body).replaceAll("0")).find());
-  }
-
-  private static Map<String, String> readHeaders(Field section) {
-    Map<String, String> headers = new TreeMap<>();
-    for (String key : section.listKeys()) {
-      Field value = section.get(key);
-      String name = key.toLowerCase(Locale.ROOT);
-      if (!HEADER_NAME.matcher(name).matches()
-          || FRAMING_HEADERS.contains(name)
-          || headers.containsKey(name)) {
-        throw value.createError(
-            "must be a valid header name, given once, and none of " + FRAMING_HEADERS);
-      }
-      if (!StringUtils.isAsciiPrintable(value.readText())) {
-        throw value.createError("must be one line of ASCII");
-      }
-      headers.put(name, Placeholders.readTemplate(value).strip());
-    }
-    return Collections.unmodifiableMap(headers);
   }
 }

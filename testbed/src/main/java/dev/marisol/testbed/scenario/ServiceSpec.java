@@ -7,15 +7,21 @@ import dev.marisol.services.settings.Topology;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code service} of a scenario: a user's own HTTP service, which takes the chain's place.
  *
  * @param urls base URLs, over which requests are spread
  * @param warmUp the length of the unrecorded ramp before the measured period
+ * @param loginName the request that a client sends when it lacks its values or gets a 401
+ * @param redirectOrigins other names of the service; a redirect to one is sent to {@code urls}
  * @param reset the command that runs before each run; empty for none
  * @param verify the command that runs after each run; empty for none
  */
@@ -24,6 +30,8 @@ public record ServiceSpec(
     ServiceKeys keys,
     Duration warmUp,
     List<RequestSpec> requests,
+    @Nullable String loginName,
+    List<URI> redirectOrigins,
     List<String> reset,
     List<String> verify) {
   /**
@@ -46,6 +54,8 @@ public record ServiceSpec(
   /**
    * One kind of request. Its texts still have their placeholders, and so hold no secret.
    *
+   * @param share of the requests that are no step of a journey
+   * @param extractions by the name of the placeholder that gets the value
    * @param critical whether its losses are counted separately, as those of bookings are
    */
   public record RequestSpec(
@@ -56,7 +66,20 @@ public record ServiceSpec(
       String body,
       double share,
       boolean critical,
-      ExpectedResponse expected) {}
+      ExpectedResponse expected,
+      Map<String, Extraction> extractions) {
+    /** Returns every text that may have placeholders. */
+    public List<String> listTexts() {
+      return Stream.of(headers.values(), List.of(path, body), expected.body().listTexts())
+          .flatMap(Collection::stream)
+          .toList();
+    }
+
+    RequestSpec withShare(double newShare) {
+      return new RequestSpec(
+          name, method, path, headers, body, newShare, critical, expected, extractions);
+    }
+  }
 
   /** Returns what {@code off} or {@code on} means for a service, and any other set unchanged. */
   public static ControlSet adaptControls(ControlSet controls) {
@@ -70,6 +93,14 @@ public record ServiceSpec(
     return List.of(CONTROLS, CONTROLS_OFF, CONTROLS_ON).contains(controls);
   }
 
+  /** Returns the index in {@link #requests} of the first one that is named {@code name}. */
+  public int findRequestIndex(String name) {
+    return IntStream.range(0, requests.size())
+        .filter(index -> requests.get(index).name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Returns the summed share of the requests that are critical, or of those that are not. */
   public double sumShares(boolean critical) {
     return requests.stream()
@@ -78,10 +109,14 @@ public record ServiceSpec(
         .sum();
   }
 
+  public static boolean usesTls(URI url) {
+    return url.getScheme().equals("https");
+  }
+
   /** Returns the host and port of one of {@link #urls}. */
   public static InetSocketAddress getUnresolvedAddress(URI url) {
     URI strict = replaceUnderscores(url);
-    int defaultPort = url.getScheme().equals("https") ? HTTPS_PORT : HTTP_PORT;
+    int defaultPort = usesTls(url) ? HTTPS_PORT : HTTP_PORT;
     return InetSocketAddress.createUnresolved(
         url.getRawAuthority().substring(0, strict.getHost().length()),
         strict.getPort() < 0 ? defaultPort : strict.getPort());
@@ -107,7 +142,8 @@ public record ServiceSpec(
 
   /** To the riders, a critical request is a booking. */
   Workload toWorkload(RateProfile rateProfile) {
-    return new Workload(
-        1, rateProfile, sumShares(true) / (sumShares(true) + sumShares(false)), keys.skew(), 0);
+    double totalShare = sumShares(true) + sumShares(false);
+    double criticalShare = totalShare == 0 ? 0 : sumShares(true) / totalShare;
+    return new Workload(1, rateProfile, criticalShare, keys.skew(), 0);
   }
 }

@@ -21,6 +21,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
 /**
@@ -51,14 +53,24 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
           "http://"
               + NetUtil.toSocketAddressString(proxy.getAddress())
               + getPathPrefix(Objects.requireNonNull(scenario.service()));
-      runner.run(
-          ScenarioDocument.parse(scenario.yaml(), scenario.name())
-              .withValue("service.url", '"' + url + '"', "the proxy")
-              .resolve(),
-          controls,
-          runDirectory,
-          listener);
+      runner.run(replaceUrls(scenario, url), controls, runDirectory, listener);
     }
+  }
+
+  /** The service may still redirect to its own URLs, and those requests must pass the proxy. */
+  private static Scenario replaceUrls(Scenario scenario, String proxyUrl) {
+    ServiceSpec service = Objects.requireNonNull(scenario.service());
+    ScenarioDocument document =
+        ScenarioDocument.parse(scenario.yaml(), scenario.name())
+            .withValue("service.url", '"' + proxyUrl + '"', "the proxy");
+    if (!scenario.workload().populations().isEmpty()) {
+      String origins =
+          Stream.concat(service.urls().stream(), service.redirectOrigins().stream())
+              .map(origin -> "\"" + origin + '"')
+              .collect(Collectors.joining(", ", "[", "]"));
+      document = document.withValue("service.redirect_origins", origins, "the proxy");
+    }
+    return document.resolve();
   }
 
   static ProxySettings createSettings(Scenario scenario) {

@@ -8,22 +8,32 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.load.JourneyScript.Continuation;
 import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.load.ServiceReply;
 import dev.marisol.testbed.load.ServiceRequest;
+import dev.marisol.testbed.load.ServiceSession;
 import dev.marisol.testbed.scenario.Durations;
+import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.Population;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import io.netty.handler.codec.http.HttpStatusClass;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each kind of request to each URL, so that a service that is down gets no load. Its futures
- * fail with an {@link UnhealthyServiceException} that names a request and what became of it.
+ * Sends each kind of request and each journey to each URL, so that a service that is down gets no
+ * load. Its futures fail with an {@link UnhealthyServiceException} that names a request and what
+ * became of it.
  */
 final class ServiceProbe {
   private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
@@ -42,27 +52,60 @@ final class ServiceProbe {
   private final EventLoop loop;
   private final ServiceSpec service;
   private final Duration riderTimeout;
-  private final List<RequestTemplate> templates;
+  private final List<Sequence> sequences = new ArrayList<>();
+  private final ServiceSession.Context sessionContext;
   private final List<Caller> clients;
 
   /** Counts down, since the generators count up from a later time. */
   private long nextId = RequestTemplate.createFirstId();
 
-  ServiceProbe(EventLoop loop, ServiceSpec service, Duration riderTimeout, List<Caller> clients) {
+  /**
+   * Requests that are sent one after the other.
+   *
+   * @param population whose first client sends them; null in a scenario without populations
+   */
+  private record Sequence(@Nullable Population population, List<RequestTemplate> templates) {}
+
+  ServiceProbe(EventLoop loop, Scenario scenario, Duration riderTimeout, List<Caller> clients) {
     this.loop = loop;
-    this.service = service;
+    service = Objects.requireNonNull(scenario.service());
     this.riderTimeout = riderTimeout;
     this.clients = clients;
-    templates = RequestTemplate.createAll(service);
+    List<RequestTemplate> templates = RequestTemplate.createAll(service);
+    sessionContext =
+        ServiceSession.Context.create(service, templates, () -> nextId--, loop::nanoTime);
+    List<Population> populations = scenario.workload().populations();
+    if (populations.isEmpty()) {
+      addSingleRequests(null, templates);
+    }
+    for (Population population : populations) {
+      Journey journey = population.journey();
+      if (journey == null) {
+        addSingleRequests(population, templates);
+      } else {
+        sequences.add(
+            new Sequence(
+                population,
+                journey.steps().stream()
+                    .map(step -> templates.get(service.findRequestIndex(step.request())))
+                    .toList()));
+      }
+    }
+  }
+
+  private void addSingleRequests(@Nullable Population population, List<RequestTemplate> templates) {
+    templates.stream()
+        .filter(template -> template.getSpec().share() > 0)
+        .forEach(template -> sequences.add(new Sequence(population, List.of(template))));
   }
 
   /** Returns a bound on the time that {@link #checkAnswers} or {@link #waitUntilHealthy} takes. */
-  static Duration getMaxDuration(ServiceSpec service, Duration riderTimeout) {
+  Duration getMaxDuration() {
     long attemptCount =
         (HEALTHY_ROUND_COUNT + 1L)
             * MAX_ATTEMPTS
             * service.urls().size()
-            * service.requests().size();
+            * sequences.stream().mapToInt(sequence -> sequence.templates().size()).sum();
     return FIRST_REQUEST_TIMEOUT
         .plus(riderTimeout)
         .plus(ROUND_INTERVAL)
@@ -108,33 +151,49 @@ final class ServiceProbe {
 
   /** Sends one request at a time, since a healthy service may shed a burst. */
   private CompletableFuture<Void> probeAll(Duration timeout) {
-    CompletableFuture<Void> sequence = Futures.getCompleted();
+    CompletableFuture<Void> probes = Futures.getCompleted();
     for (int index = 0; index < clients.size(); index++) {
-      for (RequestTemplate template : templates) {
-        ServiceRequest request = template.createRequest(0, nextId--);
-        Probe probe = new Probe(service.urls().get(index), clients.get(index), request, timeout);
-        sequence = sequence.thenRun(probe::sendAttempt).thenCompose(sent -> probe.result);
+      for (Sequence sequence : sequences) {
+        Probe probe = new Probe(service.urls().get(index), clients.get(index), sequence, timeout);
+        probes = probes.thenCompose(done -> probe.start());
       }
     }
-    return sequence;
+    return probes;
   }
 
   private final class Probe implements ReplyHandler {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final URI url;
     private final Caller client;
-    private final ServiceRequest request;
+    private final Sequence sequence;
     private final Duration timeout;
+    private final ServiceSession session = new ServiceSession(sessionContext);
+    private int stepIndex;
+    private ServiceRequest request;
     private int attemptCount;
 
-    Probe(URI url, Caller client, ServiceRequest request, Duration timeout) {
+    Probe(URI url, Caller client, Sequence sequence, Duration timeout) {
       this.url = url;
       this.client = client;
-      this.request = request;
+      this.sequence = sequence;
       this.timeout = timeout;
+      request = createRequest();
     }
 
-    void sendAttempt() {
+    CompletableFuture<Void> start() {
+      sendAttempt();
+      return result;
+    }
+
+    private ServiceRequest createRequest() {
+      RequestTemplate template = sequence.templates().get(stepIndex);
+      Population population = sequence.population();
+      return population == null
+          ? template.createRequest(0, nextId--)
+          : session.createRequest(template, 0).createAttempt(population.getClientId(0), null);
+    }
+
+    private void sendAttempt() {
       attemptCount++;
       client.call(request, RequestContext.DEFAULT, timeout.toNanos(), this);
     }
@@ -142,9 +201,18 @@ final class ServiceProbe {
     @Override
     public void onReply(Message message) {
       ServiceReply reply = (ServiceReply) message;
-      if (reply.isAnswer()) {
+      Continuation continuation =
+          !reply.isAnswer()
+              ? Continuation.FAIL
+              : sequence.population() == null ? Continuation.STOP : session.onAnswer(reply);
+      stepIndex += continuation == Continuation.ADVANCE ? 1 : 0;
+      if (continuation == Continuation.STOP || stepIndex == sequence.templates().size()) {
         result.complete(null);
-      } else if (attemptCount < MAX_ATTEMPTS) {
+      } else if (continuation != Continuation.FAIL) {
+        request = createRequest();
+        attemptCount = 0;
+        sendAttempt();
+      } else if (!reply.isAnswer() && attemptCount < MAX_ATTEMPTS) {
         loop.schedule(ROUND_INTERVAL.toNanos(), this::sendAttempt);
       } else {
         failProbe(
@@ -152,8 +220,16 @@ final class ServiceProbe {
             ServiceResponse.describeLabel(reply.getLabel())
                 + (reply.bodyProblem().isEmpty() ? "" : ": " + reply.bodyProblem())
                 + describeKey(reply)
+                + describeRedirect(reply)
                 + describeEncoding(reply));
       }
+    }
+
+    private String describeRedirect(ServiceReply reply) {
+      return sequence.population() != null
+              && HttpStatusClass.REDIRECTION.contains(reply.response().statusCode())
+          ? " (a redirect is followed 10 times, and only to service.url or service.redirect_origins)"
+          : "";
     }
 
     private String describeEncoding(ServiceReply reply) {
@@ -186,8 +262,8 @@ final class ServiceProbe {
       if (new InetSocketAddress(host.getHostString(), host.getPort()).isUnresolved()) {
         return "no connection, since its host name has no address";
       }
-      return url.getScheme().equals("https")
-          ? "no connection or no trusted certificate"
+      return ServiceSpec.usesTls(url)
+          ? "no connection, no trusted certificate or no support for rider.protocol"
           : "no connection";
     }
 

@@ -80,8 +80,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   @Override
   public List<Step> listPreparationSteps() {
     Duration timeout = RunSequence.getStepTimeout(scenario);
-    Duration probeTimeout =
-        timeout.plus(ServiceProbe.getMaxDuration(service, scenario.rider().calls().timeout()));
+    Duration probeTimeout = timeout.plus(createProbe().getMaxDuration());
     List<Step> steps = new ArrayList<>();
     if (!service.reset().isEmpty()) {
       steps.add(createCommandStep("resetting the service", commands::runReset));
@@ -107,7 +106,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
 
   private ServiceProbe createProbe() {
     return new ServiceProbe(
-        group.getLoop(), service, scenario.rider().calls().timeout(), probeMonitor.getClients());
+        group.getLoop(), scenario, scenario.rider().calls().timeout(), probeMonitor.getClients());
   }
 
   private Step createCommandStep(String description, ProcessGroup.BlockingTask task) {

@@ -96,8 +96,11 @@ class ServiceClientsTest {
             outcome.complete(ReplyClassifier.classifyFailure(failure));
           }
         };
-    var kind = new ServiceSpec.RequestSpec("", "PUT", "", Map.of(), "", 1, true, expected);
-    var request = new ServiceRequest(kind, 0, "/path", Map.of(), body, expected.body());
+    var kind =
+        new ServiceSpec.RequestSpec("", "PUT", "", Map.of(), "", 1, true, expected, Map.of());
+    var request =
+        new ServiceRequest(
+            kind, 0, "PUT", "/path", Map.of(), body, expected.body(), SessionRules.NONE);
     loop.execute(() -> client.call(request, RequestContext.DEFAULT, timeout.toNanos(), handler));
     return outcome;
   }
@@ -212,11 +215,13 @@ class ServiceClientsTest {
     }
     var kind =
         new ServiceSpec.RequestSpec(
-            "", "GET", "", Map.of(), "", 1, false, expectText(Set.of(), text));
+            "", "GET", "", Map.of(), "", 1, false, expectText(Set.of(), text), Map.of());
 
     ServiceReply reply =
-        new ServiceRequest(kind, 0, "/", Map.of(), "", kind.expected().body())
-            .judgeResponse(200, body.toByteArray());
+        new ServiceRequest(
+                kind, 0, "GET", "/", Map.of(), "", kind.expected().body(), SessionRules.NONE)
+            .judgeResponse(
+                URI.create("http://127.0.0.1"), 200, name -> List.of(), body.toByteArray());
 
     assertThat(reply.isAnswer()).isEqualTo(expected);
   }

@@ -9,6 +9,7 @@ import dev.marisol.testbed.load.ServiceRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -73,10 +74,13 @@ class ServiceReaderTest {
           service.requests.0.expect.body=a                | unknown key
           service.keys={file: missing.txt}                | must be a file
           service.keys={file: pom.xml, first: 1}          | must not be combined
+          service.requests.0.extract={token: $.token}     | needs populations
+          service.login=order                             | needs populations
+          service.redirect_origins=https://127.0.0.1      | needs populations
           service.reset=./reset.sh                        | must be a list
           store.capacity=10                               | store describes the chain
           workload={}                                     | service needs workload.rate
-          rider.protocol=h2c                              | must be http1 for an https URL
+          rider.protocol=h3                               | must be one of http1, h2, h2c
           faults.0.start=sleep 1                          | must be a list
           faults.0.start=[]                               | must list a program and its arguments
           faults.0={at: 5s, type: kill, target: gateway}  | must be command or surge
@@ -141,7 +145,8 @@ class ServiceReaderTest {
     ServiceRequest request =
         createTemplate(ScenarioDocument.parse(scenario.yaml(), "copy"), "t").createRequest(0, 0);
 
-    Optional<String> problem = request.expectedBody().findProblem(body);
+    Optional<String> problem =
+        request.expectedBody().findProblem(new ResponseBody(body.getBytes(StandardCharsets.UTF_8)));
 
     if (expectedProblem == null) {
       assertThat(problem).isEmpty();
@@ -153,6 +158,13 @@ class ServiceReaderTest {
   private static RequestTemplate createTemplate(ScenarioDocument document, String token) {
     ServiceSpec service = document.resolve().service();
     return new RequestTemplate(service.requests().get(0), service.keys(), Map.of("TOKEN", token));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"h2", "h2c"})
+  void acceptsBothNamesOfHttp2(String name) {
+    assertThat(DOCUMENT.withAssignment("rider.protocol=" + name).resolve().rider().protocol())
+        .isEqualTo(Scenario.Rider.Protocol.H2C);
   }
 
   @Test

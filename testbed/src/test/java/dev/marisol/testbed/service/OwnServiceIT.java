@@ -40,6 +40,7 @@ class OwnServiceIT {
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Set<String> answeredOrderIds = ConcurrentHashMap.newKeySet();
   private final Set<String> forwardedPriorities = ConcurrentHashMap.newKeySet();
+  private final Set<String> validTokens = ConcurrentHashMap.newKeySet();
   private volatile int failureStatus = 500;
   private volatile int failureInterval = Integer.MAX_VALUE;
 
@@ -47,6 +48,7 @@ class OwnServiceIT {
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/api/", this::handleRequest);
+    server.createContext("/api/shop/", this::handleShopRequest);
     server.start();
   }
 
@@ -81,6 +83,36 @@ class OwnServiceIT {
         answeredOrderIds.add(exchange.getRequestURI().getPath().replace("/api/orders/", ""));
       }
       exchange.sendResponseHeaders(fails ? failureStatus : 204, -1);
+    }
+  }
+
+  /** A token is valid for one order, whose receipt is at an absolute URL and needs the cookie. */
+  private void handleShopRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String[] segments = exchange.getRequestURI().getPath().split("/", -1);
+      var headers = exchange.getRequestHeaders();
+      int status = 200;
+      String body = "{}";
+      if (Files.exists(directory.resolve("broken"))) {
+        status = failureStatus;
+      } else if (segments[3].equals("sessions")) {
+        String token = "s3cr3t" + requestCount.incrementAndGet();
+        validTokens.add(token);
+        exchange.getResponseHeaders().add("Set-Cookie", "user=s3cr3t; Path=/");
+        body = "{\"token\": \"" + token + "\"}";
+      } else if (segments[3].equals("orders")) {
+        status = validTokens.remove(headers.getFirst("Authorization")) ? 303 : 401;
+        String origin = "http://127.0.0.1:" + server.getAddress().getPort();
+        exchange.getResponseHeaders().add("Location", origin + "/api/shop/receipts/" + segments[4]);
+      } else if ("user=s3cr3t".equals(headers.getFirst("Cookie"))) {
+        answeredOrderIds.add(segments[4]);
+        forwardedPriorities.add(String.valueOf(headers.getFirst("Request-Priority")));
+      } else {
+        status = 403;
+      }
+      exchange.getResponseHeaders().add("Connection", "close");
+      exchange.sendResponseHeaders(status, body.length());
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
     }
   }
 
@@ -208,6 +240,38 @@ class OwnServiceIT {
     assertThat((long) orderPaths.size())
         .isBetween(orderCount, orderCount + 2 * run.get("lost_bookings").asLong());
     assertThat(directory.resolve("out/service/logs/fault-1.log")).hasContent("[redacted]");
+    assertNoSecretIsWritten();
+  }
+
+  @Test
+  void followsJourneysThroughTheProxyAndWritesNoToken() throws Exception {
+    startRun(
+        "--allow-commands",
+        "--controls=on",
+        "--set=service.login=login",
+        """
+        --set=service.requests=[
+          {name: fare, path: "/fares/{key}"},
+          {name: login, method: POST, path: /shop/sessions, extract: {token: $.token}},
+          {name: order, method: POST, path: "/shop/orders/{id}", headers: {Authorization: "{token}"}, critical: true}]""",
+        "--set=journeys.buy=[{request: fare, think_time: 100ms}, {request: order, repeat: 2}]",
+        "--set=populations=[{name: people, share: 1, journey: buy}]",
+        "--set=service.verify=[sh, -c, 'cp $MARISOL_ANSWERED_IDS ids']");
+    assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
+    checkWithoutHostSamples("on");
+
+    assertExit(0, "recovered");
+    JsonNode people = readRun().at("/populations/0");
+    assertThat(people.get("lost_journeys").asLong())
+        .isPositive()
+        .isLessThan(people.get("journey_count").asLong() / 2);
+    assertThat(Files.readAllLines(directory.resolve("ids")))
+        .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
+    assertThat(forwardedPriorities).as("the priorities that the proxy adds").doesNotContain("null");
+    assertNoSecretIsWritten();
+  }
+
+  private void assertNoSecretIsWritten() throws IOException {
     try (Stream<Path> files = Files.walk(directory.resolve("out"))) {
       assertThat(files.filter(Files::isRegularFile))
           .allSatisfy(

@@ -74,7 +74,7 @@ class ServiceHealthTest {
         };
 
     CompletableFuture<Void> answered =
-        new ServiceProbe(loop, DOCUMENT.resolve().service(), Duration.ofSeconds(1), List.of(client))
+        new ServiceProbe(loop, DOCUMENT.resolve(), Duration.ofSeconds(1), List.of(client))
             .checkAnswers();
     world.runFor(SECONDS.toNanos(5));
 

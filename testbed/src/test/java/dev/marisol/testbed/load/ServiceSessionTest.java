@@ -1,0 +1,319 @@
+package dev.marisol.testbed.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.marisol.services.protocol.Queued;
+import dev.marisol.testbed.load.JourneyScript.Continuation;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ScenarioException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plays the service's part in journeys, without a network. */
+class ServiceSessionTest {
+  private static final URI URL = URI.create("http://shop.test/api");
+  private static final ScenarioDocument DOCUMENT =
+      ScenarioDocument.parse(
+          """
+          service:
+            url: http://shop.test/api
+            login: login
+            redirect_origins: https://www.shop.test
+            requests:
+              - {name: browse, path: "/events/{key}"}
+              - {name: login, method: POST, path: "/sessions/{client_index}", extract: {token: $.token}}
+              - {name: hold, method: POST, path: /holds, critical: true, extract: {hold: $.id}}
+              - {name: pay, method: POST, path: "/orders/{hold}?copy={hold}", body: '{"hold": "{hold}"}', critical: true,
+                 headers: {Authorization: "Bearer {token}", X-Hold: "{hold}", X-User: "u{client_id}"}}
+          workload: {rate: 100}
+          populations: [{name: people, share: 1, journey: buy}]
+          journeys: {buy: [{request: browse}, {request: hold}, {request: pay}]}
+          """,
+          "test");
+  private static final int BROWSE = 0;
+  private static final int HOLD = 1;
+  private static final int PAY = 2;
+  private static final long CLIENT_ID = 49;
+
+  private long nowNanos;
+  private Scenario scenario;
+  private ServiceRequestFactory factory;
+  private JourneyScript.Session session;
+  private ServiceRequest request;
+  private ServiceReply reply;
+
+  ServiceSessionTest() {
+    loadScenario(DOCUMENT);
+  }
+
+  private void loadScenario(ScenarioDocument document) {
+    scenario = document.resolve();
+    factory = new ServiceRequestFactory(scenario.service(), KeyPartition.ALL_KEYS, () -> nowNanos);
+    openSession(CLIENT_ID);
+  }
+
+  private void openSession(long clientId) {
+    session = factory.openSession(scenario.workload().populations().get(0), clientId);
+  }
+
+  /** Returns the method and the target of the next request of the step. */
+  private String sendRequest(int stepIndex) {
+    var step = scenario.workload().populations().get(0).journey().steps().get(stepIndex);
+    var message = session.createRequest(step, new Arrival(0, 0, 7, 0, false, 0, 0));
+    request = (ServiceRequest) factory.addIdentity(message, CLIENT_ID, null);
+    return request.method() + " " + request.getTarget(URL);
+  }
+
+  /** Returns null if the response is no answer. Each header is {@code name: value}. */
+  private Continuation sendResponse(int statusCode, String body, String... headers) {
+    reply =
+        request.judgeResponse(
+            URL,
+            statusCode,
+            name ->
+                Stream.of(headers)
+                    .filter(header -> header.startsWith(name + ": "))
+                    .map(header -> header.substring(name.length() + 2))
+                    .toList(),
+            body.getBytes(UTF_8));
+    return reply.isAnswer() ? session.onAnswer(reply) : null;
+  }
+
+  private void holdSeat(String holdId) throws IOException {
+    sendRequest(HOLD);
+    String body = new ObjectMapper().writeValueAsString(Map.of("id", holdId));
+    assertThat(sendResponse(201, body)).isEqualTo(Continuation.ADVANCE);
+  }
+
+  private void answerLogin(String token) {
+    assertThat(sendRequest(PAY)).isEqualTo("POST /api/sessions/3");
+    assertThat(sendResponse(200, "{\"token\": \"" + token + "\"}")).isEqualTo(Continuation.RESEND);
+  }
+
+  @Test
+  void logsInForAMissingTokenAndOnceAfterA401() throws IOException {
+    holdSeat("h1");
+    answerLogin("s3cr3t");
+    assertThat(reply.toString()).doesNotContain("s3cr3t");
+    assertThat(sendRequest(PAY)).isEqualTo("POST /api/orders/h1?copy=h1");
+    long id = request.id();
+    assertThat(request.headers())
+        .containsEntry("authorization", "Bearer s3cr3t")
+        .containsEntry("client-id", "49")
+        .containsEntry("x-user", "u49");
+    assertThat(request.toString()).doesNotContain("s3cr3t");
+
+    assertThat(sendResponse(401, "")).isEqualTo(Continuation.RESEND);
+    answerLogin("renewed");
+    sendRequest(PAY);
+    assertThat(request.headers()).containsEntry("authorization", "Bearer renewed");
+    assertThat(sendResponse(401, "")).isNull();
+
+    sendRequest(PAY);
+    assertThat(request.id()).as("the id of a refresh").isEqualTo(id);
+    assertThat(sendResponse(401, "")).isEqualTo(Continuation.RESEND);
+  }
+
+  @Test
+  void sharesTheLoginOnlyBetweenTheJourneysOfOneClient() throws IOException {
+    holdSeat("h1");
+    answerLogin("first");
+
+    openSession(CLIENT_ID);
+    holdSeat("h2");
+    assertThat(sendRequest(PAY)).isEqualTo("POST /api/orders/h2?copy=h2");
+
+    openSession(CLIENT_ID + 1);
+    holdSeat("h3");
+    assertThat(sendRequest(PAY)).startsWith("POST /api/sessions/");
+  }
+
+  @Test
+  void escapesAnyExtractedValueForThePathTheHeadersAndTheBody() throws IOException {
+    holdSeat("h");
+    answerLogin("t");
+    List<String> parts =
+        List.of(
+            "a", "/", "?", "&", "#", "%", " ", "+", "\"", "\\", "\r\n", "\0", "é", "😀", "{id}",
+            "$1");
+    Random random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      StringBuilder value = new StringBuilder();
+      random.ints(5, 0, parts.size()).forEach(index -> value.append(parts.get(index)));
+      openSession(CLIENT_ID);
+      holdSeat(value.toString());
+      sendRequest(PAY);
+
+      String[] segments = request.path().split("[/?&=#]", -1);
+      assertThat(segments).hasSize(5);
+      assertThat(URLDecoder.decode(segments[2], UTF_8)).isEqualTo(value.toString());
+      assertThat(segments[4]).isEqualTo(segments[2]);
+      assertThat(request.headers().get("x-hold")).matches("([!-~]([ -~]*[!-~])?)?");
+      assertThat(new ObjectMapper().readTree(request.body()).get("hold").asText())
+          .isEqualTo(value.toString());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.a[0]                     | {"a": [9007199254740993]} | 9007199254740993
+          $.a                        | {"a": 10.50}              | 10.50
+          $.a                        | {"a": {"b": 1}}           |
+          $.a                        | {"a": null}               |
+          $.a                        | <html>                    |
+          {header: ETag}             | ``                        | v1
+          {header: X-Other}          | ``                        |
+          {regex: 'value="([^"]+)"'} | <input value="abc">       | abc
+          {regex: 'value="([^"]+)"'} | <input>                   |
+          """)
+  void answersOnlyIfItFindsTheValue(String source, String body, String expectedValue) {
+    loadScenario(DOCUMENT.withAssignment("service.requests.2.extract.hold=" + source));
+    sendRequest(HOLD);
+
+    sendResponse(200, body, "etag: v1");
+
+    assertThat(reply.isAnswer()).isEqualTo(expectedValue != null);
+    assertThat(reply.details().values().get("hold")).isEqualTo(expectedValue);
+  }
+
+  @Test
+  void stopsAtAConflictOnlyIfThePurchaseDependsOnTheStep() {
+    sendRequest(BROWSE);
+    assertThat(sendResponse(409, "")).isEqualTo(Continuation.ADVANCE);
+    sendRequest(HOLD);
+    assertThat(sendResponse(409, "")).isEqualTo(Continuation.STOP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "303, /receipts/1?a=b#c, GET /receipts/1?a=b",
+    "302, ../receipts/a b|c, GET /api/receipts/a%20b%7Cc",
+    "301, ?page=2, GET /api/orders/h?page=2",
+    "307, http://SHOP.test:80/other, POST /other",
+    "308, https://www.shop.test, POST /",
+    "303, http://other.test/,",
+    "303, //other.test/,",
+    "303, https://shop.test/,",
+    "303, http://shop.test:81/,",
+    "303, http://shop.test@other.test/,",
+    "303, mailto:a@shop.test,",
+    "303, http://[,",
+    "300, /choices,"
+  })
+  void followsARedirectOnlyWithinTheService(int statusCode, String location, String expected)
+      throws IOException {
+    holdSeat("h");
+    answerLogin("t");
+    sendRequest(PAY);
+
+    Continuation continuation = sendResponse(statusCode, "", "location: " + location);
+
+    assertThat(continuation).isEqualTo(expected == null ? null : Continuation.RESEND);
+    if (expected != null) {
+      assertThat(sendRequest(PAY)).isEqualTo(expected);
+      assertThat(request.body().isEmpty()).isEqualTo(expected.startsWith("GET"));
+      assertThat(sendResponse(200, "")).isEqualTo(Continuation.ADVANCE);
+    }
+  }
+
+  @Test
+  void failsARedirectLoop() {
+    for (int count = 0; count < 10; count++) {
+      sendRequest(BROWSE);
+      assertThat(sendResponse(302, "", "location: /loop")).isEqualTo(Continuation.RESEND);
+    }
+    sendRequest(BROWSE);
+    assertThat(sendResponse(302, "", "location: /loop")).isNull();
+  }
+
+  @Test
+  void sendsCookiesByTheirPathUntilTheyExpire() {
+    sendRequest(BROWSE);
+    sendResponse(
+        200,
+        "",
+        "set-cookie: all=old; Path=/",
+        "set-cookie: all=\"new\"; Path=/; Secure",
+        "set-cookie: events=1",
+        "set-cookie: brief=2; Path=/api/holds; Max-Age=5",
+        "set-cookie: prefix=3; Path=/api/hold",
+        "set-cookie: deleted=4; Path=/; Expires=Thu, 01 Jan 1970 00:00:00 GMT",
+        "set-cookie: malformed");
+
+    sendRequest(BROWSE);
+    assertThat(request.headers()).containsEntry("cookie", "events=1; all=\"new\"");
+    sendResponse(200, "");
+    sendRequest(HOLD);
+    assertThat(request.headers()).containsEntry("cookie", "brief=2; all=\"new\"");
+    nowNanos += SECONDS.toNanos(5);
+    sendRequest(HOLD);
+    assertThat(request.headers()).containsEntry("cookie", "all=\"new\"");
+
+    openSession(CLIENT_ID + 1);
+    sendRequest(BROWSE);
+    assertThat(request.headers()).doesNotContainKey("cookie");
+  }
+
+  @Test
+  void findsTheTicketOfAWaitingRoom() {
+    sendRequest(BROWSE);
+    sendResponse(503, "", "retry-after: 2");
+    assertThat(factory.findTicket(reply)).isNull();
+
+    sendResponse(503, "", "retry-after: 2", "queue-ticket: abc", "queue-wait-ms: 9000");
+    assertThat(factory.findTicket(reply))
+        .isEqualTo(new Queued("abc", SECONDS.toNanos(9), SECONDS.toNanos(2)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          journeys.buy=[{request: pay}, {request: hold}]      | must follow a step that extracts {hold}
+          service.requests.3.headers.X-Hold='{hodl}'          | it has {hodl}
+          service.requests.3.path=/{hodl}                     | no placeholder but {key}
+          service.requests.2.extract={id: $.id}               | not be one of
+          service.requests.2.extract.hold=id                  | must be a JSON path
+          service.requests.2.extract.hold={regex: 'a'}        | one capturing group
+          service.requests.2.extract.hold={regex: '('}        | one capturing group
+          service.requests.2.extract.hold={}                  | either header or regex
+          service.requests.0.name=hold                        | must differ from every other name
+          service.login=logon                                 | must be one of browse, login
+          service.login=pay                                   | needs no extracted value
+          """)
+  void refusesBadInput(String assignment, String expectedMessage) {
+    assertThatThrownBy(() -> DOCUMENT.withAssignment(assignment).resolve())
+        .isInstanceOf(ScenarioException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void givesSingleRequestsOnlyTheKindsThatNeedNoEarlierStep() {
+    ScenarioDocument singles = DOCUMENT.withAssignment("populations=[{name: bots, share: 1}]");
+
+    assertThat(singles.resolve().service().requests())
+        .map(kind -> kind.share())
+        .containsExactly(0.5, 0.0, 0.5, 0.0);
+    assertThatThrownBy(() -> singles.withAssignment("service.requests.3.share=1").resolve())
+        .hasMessageContaining("only a journey has {hold}");
+  }
+}
