@@ -123,11 +123,12 @@ final class JourneyEngine {
     if (session == null) {
       session = script.openSession(population, clientId);
       rider.session = session;
-      if (isRecorded(rider)) {
-        synchronized (history) {
-          history.writeJourneyStart(
-              rider.journeyId, population.index(), rider.dueNanos, rider.requestIndex);
-        }
+    }
+    if (!rider.hasStartRecord && rider.dueNanos >= 0 && population.journey() != null) {
+      rider.hasStartRecord = true;
+      synchronized (history) {
+        history.writeJourneyStart(
+            rider.journeyId, population.index(), rider.dueNanos, rider.requestIndex);
       }
     }
     Arrival request = draws.createRequest(rider);
@@ -189,14 +190,9 @@ final class JourneyEngine {
   }
 
   private void endJourney(RiderState rider, JourneyEnd reason, long nowNanos) {
-    if (isRecorded(rider)) {
+    if (rider.hasStartRecord) {
       history.writeJourneyEnd(rider.journeyId, nowNanos, reason);
     }
-  }
-
-  /** A rider gets its session with its first request of the period. */
-  private boolean isRecorded(RiderState rider) {
-    return rider.session != null && getDraws(rider).getPopulation().journey() != null;
   }
 
   private PopulationDraws getDraws(RiderState rider) {
@@ -211,6 +207,7 @@ final class JourneyEngine {
     private final long requestId;
     private final int stepIndex;
     private final boolean isAfterOrigin;
+    private final long recordedJourneyId;
     private final @Nullable String ticket;
 
     /** Null until an attempt is answered. */
@@ -225,6 +222,7 @@ final class JourneyEngine {
       this.requestId = requestId;
       stepIndex = getDraws(rider).getStepIndex(rider);
       isAfterOrigin = rider.dueNanos >= 0;
+      recordedJourneyId = rider.hasStartRecord ? rider.journeyId : Sender.NO_JOURNEY;
       ticket = rider.ticket;
     }
 
@@ -254,7 +252,7 @@ final class JourneyEngine {
         history.writeSender(
             new Sender(
                 population.index(),
-                isRecorded(rider) ? rider.journeyId : Sender.NO_JOURNEY,
+                recordedJourneyId,
                 stepIndex,
                 outcome.isAnswer() && !isStepAnswered(),
                 received != null));

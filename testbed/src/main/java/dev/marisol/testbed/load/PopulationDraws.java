@@ -96,7 +96,6 @@ final class PopulationDraws {
     RiderState rider = new RiderState();
     rider.journeyId = start.requestId() * Population.MAX_COUNT + population.index();
     rider.dueNanos = start.timeNanos();
-    rider.isResumed = start.timeNanos() < 0;
     rider.key = start.key();
     rider.gateway = start.gateway();
     rider.isSingleBooking = start.booking();

@@ -40,7 +40,7 @@ final class RiderSchedule {
   private static final int REFRESH_COUNT_SHIFT = 45;
   private static final int COUNTER_MASK = (1 << 15) - 1;
   private static final long SINGLE_BOOKING_FLAG = 1L << 60;
-  private static final long RESUMED_FLAG = 1L << 61;
+  private static final long START_RECORD_FLAG = 1L << 61;
 
   private static final class Page {
     final long[] values = new long[PAGE_ROW_COUNT * VALUE_COUNT];
@@ -157,7 +157,7 @@ final class RiderSchedule {
             | (long) rider.sentCount << SENT_COUNT_SHIFT
             | (long) rider.refreshCount << REFRESH_COUNT_SHIFT
             | (rider.isSingleBooking ? SINGLE_BOOKING_FLAG : 0)
-            | (rider.isResumed ? RESUMED_FLAG : 0);
+            | (rider.hasStartRecord ? START_RECORD_FLAG : 0);
     // A store of a reference makes the collector scan that part of the page, so equal ones are
     // skipped. All riders of the chain have the same session.
     if (page.sessions[row % PAGE_ROW_COUNT] != rider.session) {
@@ -183,7 +183,7 @@ final class RiderSchedule {
     rider.sentCount = (int) (counters >> SENT_COUNT_SHIFT) & COUNTER_MASK;
     rider.refreshCount = (int) (counters >> REFRESH_COUNT_SHIFT) & COUNTER_MASK;
     rider.isSingleBooking = (counters & SINGLE_BOOKING_FLAG) != 0;
-    rider.isResumed = (counters & RESUMED_FLAG) != 0;
+    rider.hasStartRecord = (counters & START_RECORD_FLAG) != 0;
     rider.session = page.sessions[row % PAGE_ROW_COUNT];
     rider.ticket = page.tickets[row % PAGE_ROW_COUNT];
     if (rider.ticket != null) {

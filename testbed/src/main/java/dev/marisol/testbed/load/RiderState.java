@@ -32,8 +32,8 @@ final class RiderState {
   /** Whether the request of a population without a journey is a booking. */
   boolean isSingleBooking;
 
-  /** Whether the journey began before time zero. */
-  boolean isResumed;
+  /** Whether the history has the journey, which it does from its first request after time zero. */
+  boolean hasStartRecord;
 
   /** Null until the first request. */
   JourneyScript.@Nullable Session session;

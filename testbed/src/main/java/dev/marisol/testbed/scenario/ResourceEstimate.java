@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.node.process.JvmCommand;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -69,8 +70,12 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
                 .sum());
   }
 
+  /** Counts the surges of single populations, which are often many times the whole rate. */
   public static ResourceEstimate of(Scenario scenario) {
-    return estimateResources(scenario, scenario.workload().rateProfile().getMaxRate());
+    OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    List<Fault.LoadChange> surges =
+        load.changes().stream().filter(change -> change.population() != null).toList();
+    return estimateResources(scenario, new OfferedLoad(load.profile(), surges, null).getPeakRate());
   }
 
   /** Returns what the scenario needs if all its surges coincide with the peak of its profile. */
@@ -91,8 +96,9 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
     double wakeUpSeconds =
         isCompact ? COMPACT_WAKE_UP_SECONDS_PER_REQUEST : WAKE_UP_SECONDS_PER_REQUEST;
     long processBytes = RUNNER_BYTES + nodeCount * nodeBytes;
-    double readEquivalents =
-        rate * (1 + (READS_PER_BOOKING - 1) * scenario.workload().bookingShare());
+    double savedBookingRate =
+        Math.min(rate * scenario.workload().bookingShare(), scenario.store().capacity());
+    double readEquivalents = rate + (READS_PER_BOOKING - 1) * savedBookingRate;
     double stormRate =
         scenario.booking().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE ? rate : 0;
     double http1Rate = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1 ? rate : 0;

@@ -89,6 +89,11 @@
         booking.max_concurrency: 1024, cache.ttl: 33s, cache.max_entries: 400000,
         faults.0.target: [gateway-3, booking-3, cache-3, store-0-0]}
 
+- scenarios: [on-sale]
+  set: {scale: 0.04, topology.gateways: 2, topology.booking_nodes: 1, topology.cache_nodes: 1,
+        topology.store_shards: 1, gateway.max_concurrency: 196608, booking.max_concurrency: 1536,
+        cache.max_entries: 400000}
+
 - scenarios: [retry-storm]
   set: {scale: 0.08, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         topology.store_shards: 2, cache.ttl: 32.2s, cache.max_entries: 400000}

@@ -33,7 +33,7 @@ class RiderScheduleTest {
     rider.sentCount = random.nextInt(PopulationDraws.MAX_SENT_COUNT);
     rider.refreshCount = random.nextInt(21);
     rider.isSingleBooking = random.nextBoolean();
-    rider.isResumed = random.nextBoolean();
+    rider.hasStartRecord = random.nextBoolean();
     rider.session = random.nextBoolean() ? null : new RequestFactory(random.nextInt(), "");
     rider.ticket = random.nextBoolean() ? null : "ticket" + random.nextInt();
     return rider;
@@ -50,7 +50,7 @@ class RiderScheduleTest {
         rider.sentCount,
         rider.refreshCount,
         rider.isSingleBooking,
-        rider.isResumed,
+        rider.hasStartRecord,
         rider.session,
         rider.ticket);
   }
