@@ -55,6 +55,8 @@ class ExemptionTest extends RunTest {
     "PARTITION, gateway-0, store-0-0, FAIL",
     "PAUSE, booking-0, , FAIL",
     "PAUSE, booking-0 booking-1, , PASS",
+    "PACKET_LOSS, gateway-0, , FAIL",
+    "PACKET_LIMIT, store-0-0, , FAIL",
     "FLUSH, cache-0, , FAIL",
     "ERROR, cache-0, , FAIL",
     "SURGE, , , FAIL",

@@ -18,7 +18,9 @@ public enum FaultType {
   /** Applied to hosts by something other than the testbed, with an unknown effect. */
   EXTERNAL,
   /** A graceful stop, which excuses nothing. {@link Event.PresenceChanged} has its downtime. */
-  DRAIN;
+  DRAIN,
+  PACKET_LOSS,
+  PACKET_LIMIT;
 
   /** Returns whether the target's process may not run while the fault is in effect. */
   public boolean stopsProcess() {

@@ -105,7 +105,7 @@ final class FaultEffect {
   static boolean addsLatency(FaultType type) {
     return switch (type) {
       case KILL, RESTART, PAUSE, PARTITION, DELAY, SLOWDOWN, SLOW_DISK, COMMAND, EXTERNAL -> true;
-      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN -> false;
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN, PACKET_LOSS, PACKET_LIMIT -> false;
     };
   }
 
@@ -144,7 +144,8 @@ final class FaultEffect {
           fault.endNanos()
               + repairNanos
               + (long) Math.min((double) timeoutNanos, fault.factor() * serviceNanos);
-      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN -> fault.endNanos();
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN, PACKET_LOSS, PACKET_LIMIT ->
+          fault.endNanos();
     };
   }
 
@@ -178,7 +179,7 @@ final class FaultEffect {
                   : (double) (fault.endNanos() - fault.startNanos());
           case DELAY, SLOW_DISK -> (double) fault.latencyNanos();
           case SLOWDOWN -> fault.factor() * serviceNanos;
-          case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN -> 0;
+          case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN, PACKET_LOSS, PACKET_LIMIT -> 0;
         };
     return Math.min((double) timeoutNanos, baseNanos + addedNanos);
   }
@@ -216,7 +217,7 @@ final class FaultEffect {
           (long)
               (Math.max(0, fault.factor() - 1)
                   * Math.min((double) findSlowedNanos(attempt), exposedNanos / fault.factor()));
-      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN -> 0;
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN, PACKET_LOSS, PACKET_LIMIT -> 0;
     };
   }
 
@@ -288,7 +289,18 @@ final class FaultEffect {
       case KILL, RESTART -> true;
       case PAUSE, PARTITION, COMMAND, EXTERNAL ->
           fault.endNanos() - fault.startNanos() > minOutageNanos;
-      case DELAY, SLOWDOWN, SLOW_DISK, FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT, DRAIN -> false;
+      case DELAY,
+          SLOWDOWN,
+          SLOW_DISK,
+          FLUSH,
+          SURGE,
+          RELEASE,
+          ERROR,
+          CPU_LIMIT,
+          DRAIN,
+          PACKET_LOSS,
+          PACKET_LIMIT ->
+          false;
     };
   }
 }

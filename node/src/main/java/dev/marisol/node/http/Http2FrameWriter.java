@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends HTTP/2 frames to a connection's output batch, with no buffer or promise per frame. */
 final class Http2FrameWriter {
+  /**
+   * An extension frame with the sender's interval between writes, in nanoseconds. Other
+   * implementations ignore it (RFC 9113, section 5.5).
+   */
+  static final byte WRITE_INTERVAL_TYPE = (byte) 0xf7;
+
   private static final AsciiString PATH = Http2Headers.PseudoHeaderName.PATH.value();
 
   /** A literal field that is not indexed, named by the static table's entry 28. */
@@ -185,6 +191,10 @@ final class Http2FrameWriter {
 
   void writeReset(int streamId, Http2Error error) {
     beginFrame(Integer.BYTES, Http2FrameTypes.RST_STREAM, 0, streamId).writeInt((int) error.code());
+  }
+
+  void writeInterval(long intervalNanos) {
+    beginFrame(Long.BYTES, WRITE_INTERVAL_TYPE, 0, 0).writeLong(intervalNanos);
   }
 
   void writeWindowUpdate(int streamId, int increment) {

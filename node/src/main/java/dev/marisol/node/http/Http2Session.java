@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -74,6 +75,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   final void writeInitialFrames(Http2Settings settings) {
     writer.writeSettings(settings.maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES));
     writer.writeWindowUpdate(CONNECTION_STREAM_ID, RECEIVE_WINDOW_INCREMENT);
+    batcher.enablePacing(writer::writeInterval);
   }
 
   void applySettings(Http2Settings settings) throws Http2Exception {
@@ -236,6 +238,14 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long payload) {
       onPingAck();
+    }
+
+    @Override
+    public void onUnknownFrame(
+        ChannelHandlerContext context, byte type, int streamId, Http2Flags flags, ByteBuf payload) {
+      if (type == Http2FrameWriter.WRITE_INTERVAL_TYPE && payload.readableBytes() == Long.BYTES) {
+        batcher.adoptInterval(payload.readLong());
+      }
     }
 
     @Override

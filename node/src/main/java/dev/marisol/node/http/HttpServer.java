@@ -183,6 +183,7 @@ public final class HttpServer {
       return;
     }
     WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
+    batcher.setFaults(faults);
     var connection = new ServerConnection(loop, channel, batcher, connections, http2Turns);
     if (!connections.tryAdd(connection)) {
       Sockets.close(channel);

@@ -190,6 +190,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     loop.recordInput();
+    batcher.recordRead();
     if (isInputDiscarded) {
       input.release();
       return;

@@ -5,6 +5,7 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.fault.PacketQueue;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
@@ -26,6 +27,7 @@ final class NodeRuntime {
   private final List<NetworkLoop> networkLoops = new ArrayList<>();
   private final List<NetworkLoop> requestLoops;
   private final List<Environment> environments = new ArrayList<>();
+  private final PacketQueue packetQueue = new PacketQueue(new SplittableRandom().nextLong());
   private @Nullable FileStorage storage;
 
   record NetworkLoop(
@@ -116,7 +118,7 @@ final class NodeRuntime {
         .forEach(replication -> replication.transport().waitUntilListening());
   }
 
-  private static NetworkLoop createNetworkLoop(
+  private NetworkLoop createNetworkLoop(
       NodeLaunch launch,
       NettyEventLoop loop,
       MessageCodec codec,
@@ -130,7 +132,7 @@ final class NodeRuntime {
             addresses.getBindAddress(),
             addresses::getAddress,
             launch.token());
-    NetworkFaults faults = new NetworkFaults(loop);
+    NetworkFaults faults = new NetworkFaults(loop, packetQueue);
     return new NetworkLoop(
         loop, faults, new NettyTransport(loop, codec, faults, settings, isFailStop), addresses);
   }

@@ -20,6 +20,12 @@ public final class PollSchedules {
   private static final long DEFAULT_PERIOD_MICROS = 2000;
   private static final long MAX_PERIOD_MICROS = 10_000;
 
+  /**
+   * A connection to another host writes in every second period, which halves its packets. The
+   * interval is a little shorter, so that an early poll does not miss it.
+   */
+  private static final double WRITE_INTERVAL_PERIODS = 1.75;
+
   /** The schedules without {@value #PERIOD_VARIABLE}. */
   public static final PollSchedules DEFAULT = parsePeriod(null);
 
@@ -67,6 +73,7 @@ public final class PollSchedules {
         periodCount * periodNanos,
         Arrays.stream(periodFractions)
             .mapToObj(fraction -> Math.round(fraction * periodNanos))
-            .toList());
+            .toList(),
+        Math.round(WRITE_INTERVAL_PERIODS * periodNanos));
   }
 }

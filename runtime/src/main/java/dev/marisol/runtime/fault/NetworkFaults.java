@@ -20,19 +20,27 @@ public final class NetworkFaults {
   public static final int EXTERNAL_CLIENT = -1;
 
   private final EventLoop loop;
+  private final PacketQueue packetQueue;
 
   /** The links used so far, at the index {@code destination - EXTERNAL_CLIENT}. */
   private final List<Link> links = new ArrayList<>();
 
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private boolean healthy = true;
+  private boolean hasPacketFault;
   private int delayedCount;
   private @Nullable Timer expiryTimer;
 
   private record DelayedSend(long submittedAtNanos, Runnable transmission) {}
 
+  /** Creates the faults of the only loop of a process that sends. */
   public NetworkFaults(EventLoop loop) {
+    this(loop, new PacketQueue(0));
+  }
+
+  public NetworkFaults(EventLoop loop, PacketQueue packetQueue) {
     this.loop = loop;
+    this.packetQueue = packetQueue;
   }
 
   /**
@@ -48,7 +56,8 @@ public final class NetworkFaults {
       expiryTimer.cancel();
     }
     conditions = newConditions;
-    healthy = conditions.isHealthy();
+    healthy = conditions.passesMessages();
+    hasPacketFault = !conditions.packets().isHealthy();
     links.forEach(Link::applyConditions);
   }
 
@@ -65,6 +74,23 @@ public final class NetworkFaults {
   /** Returns whether a handshake to {@code destination} is dropped. Handshakes are not delayed. */
   public boolean isBlocked(int destination) {
     return conditions.blockedDestinations().contains(destination);
+  }
+
+  /**
+   * Returns the TCP through which a connection's next write or read must pass, or null if no packet
+   * fault affects it.
+   *
+   * @param previous the result of the connection's previous call
+   */
+  public @Nullable EmulatedTcp selectTcp(@Nullable EmulatedTcp previous) {
+    if (previous != null) {
+      return hasPacketFault || previous.hasUndeliveredWrites() ? previous : null;
+    }
+    return hasPacketFault ? new EmulatedTcp(loop, this::sendPacket) : null;
+  }
+
+  private long sendPacket() {
+    return packetQueue.offerPacket(loop.nanoTime(), conditions.packets());
   }
 
   private Link getLink(int destination) {

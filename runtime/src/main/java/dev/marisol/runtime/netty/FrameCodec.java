@@ -10,6 +10,7 @@ final class FrameCodec {
   private static final byte RETRIED_REQUEST = 1;
   private static final byte REPLY = 2;
   private static final byte LATE_REQUEST_REPLY = 3;
+  private static final byte WRITE_INTERVAL = 4;
 
   private final MessageCodec messageCodec;
 
@@ -37,6 +38,20 @@ final class FrameCodec {
       }
     }
     messageCodec.encode(frame.message(), output);
+  }
+
+  /** Encodes a packet that carries the sender's {@link WritePacer} interval instead of a frame. */
+  static void encodeWriteInterval(long intervalNanos, ByteBuf output) {
+    output.writeByte(WRITE_INTERVAL).writeLong(intervalNanos);
+  }
+
+  static boolean isWriteInterval(ByteBuf input) {
+    return input.readableBytes() == 1 + Long.BYTES
+        && input.getByte(input.readerIndex()) == WRITE_INTERVAL;
+  }
+
+  static long decodeWriteInterval(ByteBuf input) {
+    return input.skipBytes(1).readLong();
   }
 
   /** Decodes all of {@code input}. It throws as {@link MessageCodec#decode} does. */

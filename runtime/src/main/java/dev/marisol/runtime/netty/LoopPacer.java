@@ -229,6 +229,11 @@ public final class LoopPacer {
     return pacedNanos;
   }
 
+  /** Sparse traffic has no least interval, since its writes would seldom merge. */
+  long getMinWriteIntervalNanos() {
+    return traffic.wasDense() ? schedule.minWriteIntervalNanos() : 0;
+  }
+
   /** Returns whether output is collected until the end of the iteration. */
   public boolean isBatching() {
     return schedule.isBatching();

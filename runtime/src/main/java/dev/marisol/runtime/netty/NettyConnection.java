@@ -52,6 +52,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     isClient = remoteIndex != UNKNOWN_REMOTE;
     exchange = endpoint.handshake().createExchange();
     batcher = WriteBatcher.install(endpoint.loop(), channel, MAX_UNSENT_BYTES);
+    batcher.setFaults(endpoint.faults());
   }
 
   @Override
@@ -84,6 +85,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    batcher.recordRead();
     try {
       if (partialPacket != null) {
         completePacket(partialPacket, input);
@@ -143,10 +145,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     int packetEnd = input.readerIndex() + length;
     input.writerIndex(packetEnd);
     try {
-      if (exchange == null) {
-        deliverFrame(endpoint.codec().decode(input));
-      } else {
+      if (exchange != null) {
         readHandshake(exchange, input);
+      } else if (FrameCodec.isWriteInterval(input)) {
+        batcher.adoptInterval(FrameCodec.decodeWriteInterval(input));
+      } else {
+        deliverFrame(endpoint.codec().decode(input));
       }
     } finally {
       input.setIndex(packetEnd, inputEnd);
@@ -173,6 +177,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     exchange = null;
+    batcher.enablePacing(this::writeInterval);
     lifecycle.open(this);
   }
 
@@ -196,6 +201,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       endpoint.codec().encode(frame, output);
       endPacket(output, start);
     }
+  }
+
+  private void writeInterval(long intervalNanos) {
+    ByteBuf output = batcher.getBuffer();
+    int start = beginPacket(output);
+    FrameCodec.encodeWriteInterval(intervalNanos, output);
+    endPacket(output, start);
   }
 
   private static int beginPacket(ByteBuf output) {

@@ -229,6 +229,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return replyBuffers;
   }
 
+  long getMinWriteIntervalNanos() {
+    return pacer.getMinWriteIntervalNanos();
+  }
+
   SendBufferPool getSendBuffers() {
     return sendBuffers;
   }

@@ -10,8 +10,10 @@ import java.util.List;
  * clock only adds latency. See journal/event-loop-batching.md.
  *
  * @param phaseNanos the ascending times of the polls within each period; empty for no batching
+ * @param minWriteIntervalNanos the least time between two writes of a connection to another host;
+ *     see {@link WritePacer}
  */
-public record PollSchedule(long periodNanos, List<Long> phaseNanos) {
+public record PollSchedule(long periodNanos, List<Long> phaseNanos, long minWriteIntervalNanos) {
   /** Handles each event at once, and writes all output before each task, which may then block. */
   public static final PollSchedule IMMEDIATE = new PollSchedule(1, List.of());
 
@@ -27,6 +29,11 @@ public record PollSchedule(long periodNanos, List<Long> phaseNanos) {
       }
       previousNanos = nanos;
     }
+  }
+
+  /** Creates a schedule under which each poll may write. */
+  public PollSchedule(long periodNanos, List<Long> phaseNanos) {
+    this(periodNanos, phaseNanos, 0);
   }
 
   boolean isBatching() {

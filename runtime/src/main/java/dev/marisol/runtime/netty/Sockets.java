@@ -1,5 +1,9 @@
 package dev.marisol.runtime.netty;
 
+import static dev.marisol.runtime.TcpStatistics.MAX_RETRANSMISSIONS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.marisol.runtime.TcpStatistics;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -52,9 +56,6 @@ public final class Sockets {
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
       new IntegerUnixChannelOption("TCP_LINGER2", /* level= */ 6, /* optname= */ 8);
-
-  /** About 1.5 s without an acknowledgement, on a local network. */
-  private static final int MAX_RETRANSMISSIONS = 3;
 
   /** A host whose receive buffer is full drops retransmissions too, but answers each. */
   private static final long MAX_SILENCE_MILLIS = 1000;
@@ -275,6 +276,23 @@ public final class Sockets {
       return isInBackoff;
     }
     return false;
+  }
+
+  /** Returns whether the remote end of the connected {@code channel} is on another host. */
+  static boolean hasRemoteHost(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        && channel.localAddress() instanceof InetSocketAddress local
+        && !remote.getAddress().isLoopbackAddress()
+        && !remote.getAddress().equals(local.getAddress());
+  }
+
+  /** Reads {@code TCP_INFO}, at the cost of a system call. Without epoll, returns NONE. */
+  static TcpStatistics readStatistics(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket && socket.isActive())) {
+      return TcpStatistics.NONE;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return new TcpStatistics(info.totalRetrans(), MICROSECONDS.toNanos(info.rtt()));
   }
 
   public static boolean supportsUnixSockets() {

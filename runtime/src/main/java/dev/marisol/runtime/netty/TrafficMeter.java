@@ -28,6 +28,11 @@ final class TrafficMeter {
     return busyShare;
   }
 
+  /** Returns the latest result of {@link #isDense}. */
+  boolean wasDense() {
+    return dense;
+  }
+
   /** {@code busyNanos} is the cumulative time that the loop has worked. */
   boolean isDense(long nowNanos, long busyNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;

@@ -2,7 +2,11 @@ package dev.marisol.runtime.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.runtime.TcpStatistics;
+import dev.marisol.runtime.fault.EmulatedTcp;
+import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,16 +18,21 @@ import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects all output of one loop iteration for one connection, and writes it with one system call
  * when the iteration ends. Only what the socket does not take at once passes through Netty's queue.
- * It closes a connection whose remote end leaves too much output unread.
+ * It closes a connection whose remote end leaves too much output unread. After {@link
+ * #enablePacing}, a batch may span several iterations.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A batch of this size saves little by waiting, and may be part of a bulk transfer. */
+  private static final int FULL_BATCH_BYTES = 48 << 10;
 
   private final NettyEventLoop loop;
   private final Channel channel;
@@ -35,6 +44,15 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private boolean flushRequested;
   private long lastCheckNanos;
   private boolean isInBackoff;
+  private @Nullable Pacing pacing;
+  private boolean isFlushScheduled;
+  private @Nullable NetworkFaults faults;
+
+  /** Null except during a packet fault, and until its writes have been delivered. */
+  private @Nullable EmulatedTcp emulatedTcp;
+
+  /** {@code hasRemoteHost} is whether the connection leaves this host. */
+  private record Pacing(WritePacer pacer, LongConsumer intervalSender, boolean hasRemoteHost) {}
 
   private WriteBatcher(NettyEventLoop loop, Channel channel, long maxUnsentBytes) {
     this.loop = loop;
@@ -55,12 +73,41 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     outputCheck = newOutputCheck;
   }
 
+  /** Subjects this connection to the packet faults of {@code newFaults}. */
+  public void setFaults(NetworkFaults newFaults) {
+    faults = newFaults;
+  }
+
+  /**
+   * Lets a {@link WritePacer} delay the writes of this open connection, which must multiplex
+   * requests.
+   *
+   * @param intervalSender appends a message for the remote end's {@link #adoptInterval}, in
+   *     nanoseconds
+   */
+  public void enablePacing(LongConsumer intervalSender) {
+    pacing =
+        new Pacing(new WritePacer(loop.nanoTime()), intervalSender, Sockets.hasRemoteHost(channel));
+  }
+
+  /** Applies the write interval that the remote end has sent. */
+  public void adoptInterval(long intervalNanos) {
+    if (pacing != null) {
+      pacing.pacer().adoptInterval(loop.nanoTime(), intervalNanos);
+    }
+  }
+
+  /** Must follow each read of the socket, which a packet fault makes it acknowledge. */
+  public void recordRead() {
+    EmulatedTcp tcp = findActiveTcp();
+    if (tcp != null) {
+      tcp.recordRead();
+    }
+  }
+
   /** Returns the buffer of this iteration, to which the caller appends. */
   public ByteBuf getBuffer() {
-    if (!flushRequested) {
-      flushRequested = true;
-      loop.addFlush(flushTask);
-    }
+    requestFlush();
     if (buffer == null) {
       buffer = loop.getSendBuffers().acquireBuffer();
     }
@@ -73,7 +120,8 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   public long countUnsentBytes() {
     ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
     return (buffer == null ? 0 : buffer.readableBytes())
-        + (queue == null ? 0 : queue.totalPendingWriteBytes());
+        + (queue == null ? 0 : queue.totalPendingWriteBytes())
+        + (emulatedTcp == null ? 0 : emulatedTcp.getUndeliveredBytes());
   }
 
   /** Closes the connection if it is stalled by retransmission timeouts. Each flush calls this. */
@@ -87,6 +135,11 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   public void closeIfStalledNow() {
     lastCheckNanos = loop.nanoTime();
     isInBackoff = Sockets.closeIfStalled(channel);
+    if (emulatedTcp != null && emulatedTcp.isUnreachable()) {
+      releaseBuffer();
+      emulatedTcp.discardAll();
+      Sockets.close(channel);
+    }
   }
 
   /** Returns whether the last check found TCP in retransmission backoff. */
@@ -96,7 +149,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   /** Closes the output of a TCP connection once the socket has taken all of it. */
   public void shutdownOutput() {
-    writeBuffer();
+    writeFinalOutput();
     if (channel instanceof DuplexChannel socket) {
       ChannelFuture lastWrite =
           lastQueuedWrite == null ? channel.newSucceededFuture() : lastQueuedWrite;
@@ -118,21 +171,84 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   @Override
   public void close(ChannelHandlerContext context, ChannelPromise promise) {
-    writeBuffer();
+    writeFinalOutput();
     context.close(promise);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     releaseBuffer();
+    if (emulatedTcp != null) {
+      emulatedTcp.discardAll();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.addFlush(flushTask);
+    }
   }
 
   private void flushBatch() {
+    boolean isDue = pacing == null || tryBeginPacedWrite(pacing);
     flushRequested = false;
-    closeIfStalled();
+    if (isDue) {
+      closeIfStalled();
+      writeBuffer();
+      if ((lastQueuedWrite != null || emulatedTcp != null) && countUnsentBytes() > maxUnsentBytes) {
+        channel.close();
+      }
+    }
+  }
+
+  /** Returns false, and schedules another flush, if the batch must wait. */
+  private boolean tryBeginPacedWrite(Pacing current) {
+    if (buffer == null || !channel.isOpen()) {
+      return true;
+    }
+    WritePacer pacer = current.pacer();
+    long nowNanos = loop.nanoTime();
+    long delayNanos =
+        pacer.getDelayNanos(
+            nowNanos, current.hasRemoteHost() ? loop.getMinWriteIntervalNanos() : 0);
+    if (delayNanos > 0 && buffer.readableBytes() < FULL_BATCH_BYTES) {
+      scheduleFlush(delayNanos);
+      return false;
+    }
+    long intervalNanos = pacer.recordWrite(nowNanos, () -> readStatistics(current.hasRemoteHost()));
+    if (intervalNanos != WritePacer.NO_RISE) {
+      current.intervalSender().accept(intervalNanos);
+    }
+    return true;
+  }
+
+  /** Within one host, TCP retransmits only to a process that does not read. */
+  private TcpStatistics readStatistics(boolean hasRemoteHost) {
+    TcpStatistics statistics = hasRemoteHost ? Sockets.readStatistics(channel) : TcpStatistics.NONE;
+    return emulatedTcp == null ? statistics : statistics.add(emulatedTcp.getStatistics());
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            isFlushScheduled = false;
+            requestFlush();
+          });
+    }
+  }
+
+  private @Nullable EmulatedTcp findActiveTcp() {
+    return faults == null ? null : (emulatedTcp = faults.selectTcp(emulatedTcp));
+  }
+
+  private void writeFinalOutput() {
     writeBuffer();
-    if (lastQueuedWrite != null && countUnsentBytes() > maxUnsentBytes) {
-      channel.close();
+    if (emulatedTcp != null) {
+      emulatedTcp.deliverAll();
     }
   }
 
@@ -143,11 +259,30 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
       releaseBuffer();
       return;
     }
+    loop.invalidateClock();
+    outputCheck.accept(output);
+    EmulatedTcp tcp = findActiveTcp();
+    if (tcp == null) {
+      writeBytes(output);
+    } else {
+      byte[] bytes = ByteBufUtil.getBytes(output);
+      tcp.write(bytes.length, () -> writeDeliveredBytes(bytes));
+    }
+    releaseBuffer();
+  }
+
+  private void writeDeliveredBytes(byte[] bytes) {
+    if (channel.isOpen()) {
+      ByteBuf output = loop.getSendBuffers().acquireBuffer().writeBytes(bytes);
+      writeBytes(output);
+      loop.getSendBuffers().releaseBuffer(output);
+    }
+  }
+
+  private void writeBytes(ByteBuf output) {
     if (lastQueuedWrite != null && lastQueuedWrite.isDone()) {
       lastQueuedWrite = null;
     }
-    loop.invalidateClock();
-    outputCheck.accept(output);
     if (lastQueuedWrite == null && channel instanceof UnixChannel socket) {
       output.skipBytes(writeToSocket(socket, output));
     }
@@ -156,7 +291,6 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
       ByteBuf unsent = channel.alloc().directBuffer(output.readableBytes()).writeBytes(output);
       lastQueuedWrite = channel.pipeline().context(this).writeAndFlush(unsent);
     }
-    releaseBuffer();
   }
 
   /** Returns the number of bytes written. After an error, Netty's own write closes the channel. */

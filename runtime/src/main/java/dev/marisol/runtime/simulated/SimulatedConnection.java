@@ -6,6 +6,9 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Frame;
+import dev.marisol.runtime.TcpStatistics;
+import dev.marisol.runtime.fault.EmulatedTcp;
+import dev.marisol.runtime.netty.WritePacer;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** One end of a connection. Frames arrive in order, as the same objects that were sent. */
 final class SimulatedConnection implements Connection {
   private static final int INITIAL_BATCH_CAPACITY = 4;
+
+  /** A simulated frame has no encoding. This is about the mean size of a real one. */
+  private static final int FRAME_BYTES = 128;
 
   private final EventScheduler scheduler;
   private final SimulatedTransport transport;
@@ -25,12 +31,20 @@ final class SimulatedConnection implements Connection {
   private long lastArrivalNanos;
   private boolean isInitiator;
   private boolean closed;
+  private boolean isFlushRequested;
+  private boolean isFlushScheduled;
+
+  /** Null until a packet fault first affects either end, since it would delay no write. */
+  private @Nullable WritePacer pacer;
+
+  private @Nullable EmulatedTcp tcp;
 
   /** The frames of one write. */
   private final class FrameBatch extends Input {
     private @Nullable Frame[] frames;
     private int runCount;
     private long sentAtNanos;
+    private long writeIntervalNanos = WritePacer.NO_RISE;
 
     FrameBatch(Frame firstFrame, int capacity) {
       super(remote.transport.loop, remote.socketBuffer);
@@ -59,6 +73,9 @@ final class SimulatedConnection implements Connection {
     @Override
     void run() {
       Frame frame = requireNonNull(frames[runCount]);
+      if (runCount == 0) {
+        remote.recordPacket(writeIntervalNanos);
+      }
       frames[runCount++] = null;
       // A sender that was killed inside a blocking call never got to send what followed the call.
       if (remote.handler != null && !remote.closed && transport.loop.wasRunningAt(sentAtNanos)) {
@@ -122,7 +139,10 @@ final class SimulatedConnection implements Connection {
   @Override
   public void close() {
     if (!transport.loop.isStopped()) {
-      flushFrames();
+      writeFrames();
+      if (tcp != null) {
+        tcp.deliverAll();
+      }
     }
     if (markClosed()) {
       transport.loop.execute(this::notifyHandler);
@@ -159,21 +179,104 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
-    if (!(transport.loop instanceof PollingLoop loop && loop.isExecuting())) {
+    boolean isBatching = transport.loop instanceof PollingLoop loop && loop.isExecuting();
+    if (!isBatching && pacer == null && findActiveTcp() == null) {
       new FrameBatch(frame, 1).transmit();
-    } else if (unsentFrames == null) {
+      return;
+    }
+    if (unsentFrames == null) {
       unsentFrames = new FrameBatch(frame, INITIAL_BATCH_CAPACITY);
-      loop.addFlush(flushTask);
     } else {
       unsentFrames.addFrame(frame);
     }
+    if (!isFlushScheduled) {
+      requestFlush();
+    }
   }
 
-  private void flushFrames() {
-    if (!closed && unsentFrames != null) {
-      unsentFrames.transmit();
-      unsentFrames = null;
+  private void requestFlush() {
+    if (!(transport.loop instanceof PollingLoop loop && loop.isExecuting())) {
+      flushFrames();
+    } else if (!isFlushRequested) {
+      isFlushRequested = true;
+      loop.addFlush(flushTask);
     }
+  }
+
+  /** Follows {@code WriteBatcher}. The simulated nodes share a host, so no least interval holds. */
+  private void flushFrames() {
+    isFlushRequested = false;
+    if (closed || unsentFrames == null) {
+      return;
+    }
+    EmulatedTcp activeTcp = findActiveTcp();
+    if (activeTcp != null && activeTcp.isUnreachable()) {
+      unsentFrames = null;
+      activeTcp.discardAll();
+      close();
+      return;
+    }
+    if (pacer != null) {
+      long nowNanos = scheduler.nanoTime();
+      long delayNanos = pacer.getDelayNanos(nowNanos, 0);
+      if (delayNanos > 0) {
+        scheduleFlush(delayNanos);
+        return;
+      }
+      unsentFrames.writeIntervalNanos =
+          pacer.recordWrite(
+              nowNanos, () -> activeTcp == null ? TcpStatistics.NONE : activeTcp.getStatistics());
+    }
+    writeFrames();
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    isFlushScheduled = true;
+    transport.loop.schedule(
+        delayNanos,
+        () -> {
+          isFlushScheduled = false;
+          requestFlush();
+        });
+  }
+
+  private void writeFrames() {
+    FrameBatch batch = unsentFrames;
+    if (closed || batch == null) {
+      return;
+    }
+    unsentFrames = null;
+    if (tcp == null) {
+      batch.transmit();
+    } else {
+      tcp.write(batch.itemCount * FRAME_BYTES, batch::transmit);
+    }
+  }
+
+  private void recordPacket(long remoteIntervalNanos) {
+    if (remoteIntervalNanos != WritePacer.NO_RISE) {
+      getPacer().adoptInterval(scheduler.nanoTime(), remoteIntervalNanos);
+    }
+    EmulatedTcp activeTcp = findActiveTcp();
+    if (activeTcp != null
+        && (socketBuffer.takeNewRead() || transport.loop instanceof InstantLoop)) {
+      activeTcp.recordRead();
+    }
+  }
+
+  private @Nullable EmulatedTcp findActiveTcp() {
+    tcp = transport.faults.selectTcp(tcp);
+    if (tcp != null) {
+      getPacer();
+    }
+    return tcp;
+  }
+
+  private WritePacer getPacer() {
+    if (pacer == null) {
+      pacer = new WritePacer(scheduler.nanoTime());
+    }
+    return pacer;
   }
 
   private void onRemoteClosed() {
@@ -184,6 +287,9 @@ final class SimulatedConnection implements Connection {
 
   private boolean markClosed() {
     closed = true;
+    if (tcp != null) {
+      tcp.discardAll();
+    }
     return transport.openConnections.remove(this);
   }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.fault.PacketQueue;
 import dev.marisol.runtime.netty.PollSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,7 @@ public final class SimulatedNode {
   private @Nullable CpuModel cpuModel;
   private @Nullable SimulatedCpu cpu;
   private long clockOffsetNanos;
+  private PacketQueue packetQueue = new PacketQueue(0);
 
   SimulatedNode(
       SimulatedWorld world,
@@ -125,14 +127,20 @@ public final class SimulatedNode {
   public void setDelay(long newDelayNanos) {
     setLinkConditions(
         new LinkConditions(
-            newDelayNanos, links.delayNanosByDestination(), links.blockedDestinations()));
+            newDelayNanos,
+            links.delayNanosByDestination(),
+            links.blockedDestinations(),
+            links.packets()));
   }
 
   /** Silently drops this node's frames to {@code nodeIndexes}, and to no other node. */
   public void setBlockedDestinations(Collection<Integer> nodeIndexes) {
     setLinkConditions(
         new LinkConditions(
-            links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
+            links.delayNanos(),
+            links.delayNanosByDestination(),
+            Set.copyOf(nodeIndexes),
+            links.packets()));
   }
 
   /**
@@ -195,6 +203,8 @@ public final class SimulatedNode {
       throw new IllegalStateException("node " + index + " is already running");
     }
     clockOffsetNanos = random.nextLong(MAX_CLOCK_OFFSET_NANOS);
+    // The offset is a seeded value of this process, so the queue needs no further draw.
+    packetQueue = new PacketQueue(clockOffsetNanos);
     cpu = cpuModel == null ? null : new SimulatedCpu(scheduler, cpuModel);
     SimulatedTransport queries = openQueryPort();
     queryPort = queries;
@@ -230,7 +240,8 @@ public final class SimulatedNode {
         cpu == null
             ? new InstantLoop(scheduler, clockOffsetNanos, this::handleCrash)
             : new PollingLoop(scheduler, clockOffsetNanos, this::handleCrash, cpu, schedule);
-    SimulatedTransport port = new SimulatedTransport(scheduler, this, loop, portsByNodeIndex);
+    SimulatedTransport port =
+        new SimulatedTransport(scheduler, this, loop, packetQueue, portsByNodeIndex);
     port.faults.setConditions(links);
     return port;
   }

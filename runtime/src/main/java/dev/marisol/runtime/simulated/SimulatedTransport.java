@@ -5,6 +5,7 @@ import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.fault.PacketQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +31,12 @@ final class SimulatedTransport implements Transport {
       EventScheduler scheduler,
       SimulatedNode node,
       SimulatedLoop loop,
+      PacketQueue packetQueue,
       IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     this.scheduler = scheduler;
     this.node = node;
     this.loop = loop;
-    this.faults = new NetworkFaults(loop);
+    this.faults = new NetworkFaults(loop, packetQueue);
     this.portsByNodeIndex = portsByNodeIndex;
   }
 

@@ -16,6 +16,7 @@ final class SocketBuffer {
   private int headIndex;
 
   private int unreadCount;
+  private boolean hasNewRead;
 
   boolean hasUnreadItems() {
     return unreadCount > 0;
@@ -40,7 +41,15 @@ final class SocketBuffer {
   int readItems(int maxCount) {
     int count = Math.min(maxCount, unreadCount);
     unreadCount -= count;
+    hasNewRead = true;
     return count;
+  }
+
+  /** Returns whether {@link #readItems} was called since the last call of this method. */
+  boolean takeNewRead() {
+    boolean result = hasNewRead;
+    hasNewRead = false;
+    return result;
   }
 
   /** Removes the first item that has been read, and returns the input that runs it. */

@@ -12,11 +12,13 @@ import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.fault.PacketConditions;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.Timeout;
 class LinkEquivalenceTest {
   private static final long STEP_NANOS = MILLISECONDS.toNanos(30);
   private static final LinkConditions LONG_DELAY = LinkConditions.ofDelay(SECONDS.toNanos(3600));
+  private static final LinkConditions TOTAL_LOSS =
+      LinkConditions.ofPackets(PacketConditions.ofLoss(1));
 
   /** Each step is the conditions of node 0, or the text that it sends. It closes after the last. */
   private record Script(LinkConditions client, LinkConditions server, List<Object> steps) {
@@ -101,6 +105,18 @@ class LinkEquivalenceTest {
   @Test
   void delayDoesNotHoldAHandshake() {
     assertReceived(new Script(LinkConditions.HEALTHY, LONG_DELAY, List.of("a")), "a");
+  }
+
+  @Test
+  void lostPacketsAreSentAgainInOrder() {
+    assertReceived(new Script(TOTAL_LOSS, "a", "b", LinkConditions.HEALTHY, "c"), "a", "b", "c");
+  }
+
+  @Test
+  void connectionThatLosesEveryPacketIsReset() {
+    List<Object> steps = new ArrayList<>(List.of("a", TOTAL_LOSS));
+    steps.addAll(Collections.nCopies(100, "b"));
+    assertReceived(new Script(LinkConditions.HEALTHY, LinkConditions.HEALTHY, steps), "a");
   }
 
   private static void assertReceived(Script script, String... expected) {

@@ -40,7 +40,8 @@ final class FaultCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "TYPE",
       description =
-          "restart, drain, kill, flush, pause, partition, delay, slowdown, error, slow_disk or cpu_limit.")
+          "restart, drain, kill, flush, pause, partition, delay, packet_loss, packet_limit, slowdown,"
+              + " error, slow_disk or cpu_limit.")
   void setType(String type) {
     keys.put("type", type);
   }
@@ -101,9 +102,25 @@ final class FaultCommand implements Callable<Integer> {
   @Option(
       names = "--share",
       paramLabel = "F",
-      description = "error: the share of requests that fail.")
+      description = "error: the share of requests that fail; packet_loss: of packets.")
   void setShare(String share) {
     keys.put("share", share);
+  }
+
+  @Option(
+      names = "--packet-rate",
+      paramLabel = "N",
+      description = "packet_limit: packets per second for each process.")
+  void setPacketRate(String packetRate) {
+    keys.put("packet_rate", packetRate);
+  }
+
+  @Option(
+      names = "--max-queue-delay",
+      paramLabel = "D",
+      description = "packet_limit: the longest wait of a packet. Default: 25ms.")
+  void setMaxQueueDelay(String delay) {
+    keys.put("max_queue_delay", delay);
   }
 
   @Option(names = "--cpu", paramLabel = "CORES", description = "cpu_limit: cores for each process.")

@@ -7,6 +7,7 @@ import dev.marisol.checker.events.FaultType;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.fault.PacketConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -318,6 +319,16 @@ public final class FaultInjector {
                 : LinkConditions.ofDelay(delayNanos, fromNodes);
         yield impairNodes(targets, fault.duration(), node -> NodeConditions.ofLinks(links));
       }
+      case PACKET_LOSS ->
+          impairPackets(
+              targets, fault, PacketConditions.ofLoss(((Fault.PacketLoss) fault).share()));
+      case PACKET_LIMIT -> {
+        var limit = (Fault.PacketLimit) fault;
+        yield impairPackets(
+            targets,
+            fault,
+            PacketConditions.ofLimit(limit.packetRate(), limit.maxQueueDelay().toNanos()));
+      }
       case SLOWDOWN ->
           impairNodes(targets, fault.duration(), node -> NodeConditions.ofSlowdown(fault.factor()));
       case ERROR ->
@@ -339,6 +350,13 @@ public final class FaultInjector {
       case SURGE, RELEASE, COMMAND, EXTERNAL ->
           impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
     };
+  }
+
+  private Effect impairPackets(Set<Integer> targets, Fault fault, PacketConditions packets) {
+    return impairNodes(
+        targets,
+        fault.duration(),
+        node -> NodeConditions.ofLinks(LinkConditions.ofPackets(packets)));
   }
 
   private Effect createRestart(Set<Integer> targets, DiskImage disk) {
@@ -456,10 +474,18 @@ public final class FaultInjector {
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP);
   }
 
-  /** Returns the {@code factor} of the event: an error share, a number of cores or a multiplier. */
+  /**
+   * Returns the {@code factor} of the event: a share, a number of cores, a rate or a multiplier.
+   */
   private static double getMagnitude(Fault fault) {
     if (fault instanceof Fault.CpuLimit limit) {
       return limit.cores();
+    }
+    if (fault instanceof Fault.PacketLimit limit) {
+      return limit.packetRate();
+    }
+    if (fault instanceof Fault.PacketLoss loss) {
+      return loss.share();
     }
     return fault instanceof Fault.Errors errors ? errors.share() : fault.factor();
   }

@@ -155,6 +155,28 @@ public sealed interface Fault {
     }
   }
 
+  /** Drops {@code share} of the packets that each target sends, which TCP then sends again. */
+  record PacketLoss(Duration at, Duration duration, List<Target> targets, double share)
+      implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.PACKET_LOSS;
+    }
+  }
+
+  /**
+   * Lets each target send {@code packetRate} packets per second, as if it had a host to itself. A
+   * packet that would wait longer than {@code maxQueueDelay} is dropped.
+   */
+  record PacketLimit(
+      Duration at, Duration duration, List<Target> targets, int packetRate, Duration maxQueueDelay)
+      implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.PACKET_LIMIT;
+    }
+  }
+
   /** Multiplies the service time of the targets by {@code factor}. */
   record Slowdown(Duration at, Duration duration, List<Target> targets, double factor)
       implements Fault {

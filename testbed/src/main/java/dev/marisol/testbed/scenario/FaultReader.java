@@ -16,6 +16,10 @@ final class FaultReader {
 
   private static final double MIN_FACTOR = 0.001;
   private static final double MAX_FACTOR = 10_000;
+  private static final int MAX_PACKET_RATE = 10_000_000;
+
+  /** Linux queues 1,000 packets, which take this long at 40,000 packets/s. */
+  private static final Duration DEFAULT_MAX_QUEUE_DELAY = Duration.ofMillis(25);
 
   private final Scenario chain;
 
@@ -33,7 +37,8 @@ final class FaultReader {
           case PARTITION -> List.of("duration", "target", "from", "direction");
           case DELAY -> List.of("duration", "target", "from", "latency");
           case SLOWDOWN -> List.of("duration", "target", "factor");
-          case ERROR -> List.of("duration", "target", "share");
+          case ERROR, PACKET_LOSS -> List.of("duration", "target", "share");
+          case PACKET_LIMIT -> List.of("duration", "target", "packet_rate", "max_queue_delay");
           case SLOW_DISK -> List.of("duration", "target", "latency");
           case CPU_LIMIT -> List.of("duration", "target", "cpu");
           case SURGE -> List.of("duration", "factor", "train", "share", "skew", "population");
@@ -69,6 +74,18 @@ final class FaultReader {
       case DELAY ->
           new Fault.Delay(
               at, readDuration(entry), readTargets(target), readFrom(entry), readLatency(entry));
+      case PACKET_LOSS ->
+          new Fault.PacketLoss(
+              at, readDuration(entry), readPacketTargets(target), readShare(entry));
+      case PACKET_LIMIT ->
+          new Fault.PacketLimit(
+              at,
+              readDuration(entry),
+              readPacketTargets(target),
+              entry.get("packet_rate").readInt(1, MAX_PACKET_RATE),
+              entry.get("max_queue_delay").isAbsent()
+                  ? DEFAULT_MAX_QUEUE_DELAY
+                  : entry.get("max_queue_delay").readDuration(Duration.ZERO));
       case SLOWDOWN ->
           new Fault.Slowdown(
               at,
@@ -213,6 +230,14 @@ final class FaultReader {
         readOptionalFactor(entry),
         readShare(entry),
         bookingShare.isAbsent() ? null : bookingShare.readDouble(0, 1));
+  }
+
+  /** The emulated TCP has no handshake, which HTTP/1.1 riders repeat after each timeout. */
+  private List<Target> readPacketTargets(Field names) {
+    return readTargets(
+        names,
+        tier -> tier != Tier.GATEWAY || chain.rider().protocol() != Scenario.Rider.Protocol.HTTP1,
+        "must not name a gateway when rider.protocol is http1");
   }
 
   private List<Target> readFrom(Field entry) {

@@ -34,7 +34,9 @@ final class RandomFaults {
                           FaultType.RELEASE,
                           FaultType.COMMAND,
                           FaultType.EXTERNAL,
-                          FaultType.CPU_LIMIT)
+                          FaultType.CPU_LIMIT,
+                          FaultType.PACKET_LOSS,
+                          FaultType.PACKET_LIMIT)
                       .contains(type))
           .map(Fault::formatType)
           .toList();
@@ -108,7 +110,15 @@ final class RandomFaults {
                   case DRAIN -> group.tier() != Tier.STORE && hasSpareNode(group, start, end);
                   case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
                   case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end);
-                  case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR, CPU_LIMIT ->
+                  case RESTART,
+                      KILL,
+                      PAUSE,
+                      PARTITION,
+                      DELAY,
+                      ERROR,
+                      CPU_LIMIT,
+                      PACKET_LOSS,
+                      PACKET_LIMIT ->
                       hasSpareNode(group, start, end);
                 })
         .toList();

@@ -101,9 +101,9 @@ final class FaultGenerator {
             .withValue("target", targets.drawNodeOrGroup(tier, 0.5))
             .withValue("cpu", drawCores(tier, MIN_CPU_SHARE));
       }
-      case COMMAND, EXTERNAL, DRAIN ->
+      case COMMAND, EXTERNAL, DRAIN, PACKET_LOSS, PACKET_LIMIT ->
           throw new IllegalArgumentException(
-              "a fault of type " + Fault.formatType(type) + " cannot be simulated");
+              "a fault of type " + Fault.formatType(type) + " cannot be drawn");
       case SURGE -> drawSurge(fault);
       case RELEASE ->
           fault

@@ -16,7 +16,13 @@ public final class IncidentGenerator {
   /** The types that a search can draw. A further one would change the incident of every seed. */
   public static final Set<FaultType> FAULT_TYPES =
       Collections.unmodifiableSet(
-          EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.DRAIN)));
+          EnumSet.complementOf(
+              EnumSet.of(
+                  FaultType.COMMAND,
+                  FaultType.EXTERNAL,
+                  FaultType.DRAIN,
+                  FaultType.PACKET_LOSS,
+                  FaultType.PACKET_LIMIT)));
 
   /** The keys that describe one particular incident instead of the chain. */
   private static final Set<String> INCIDENT_KEYS =

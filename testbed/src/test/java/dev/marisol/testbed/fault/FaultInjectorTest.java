@@ -7,6 +7,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.fault.PacketConditions;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Fault;
@@ -160,7 +161,9 @@ class FaultInjectorTest {
     fixture.injectAt(0, "delay", "cache", 1000, "latency", "2us", "from", "[booking, gateway]");
 
     assertThat(fixture.getConditionsAt(500, CACHE).links())
-        .isEqualTo(new LinkConditions(0, Map.of(BOOKING, 7000L, GATEWAY, 2000L), Set.of()));
+        .isEqualTo(
+            new LinkConditions(
+                0, Map.of(BOOKING, 7000L, GATEWAY, 2000L), Set.of(), PacketConditions.HEALTHY));
     assertThat(fixture.getConditionsAt(500, BOOKING)).isEqualTo(NodeConditions.HEALTHY);
   }
 

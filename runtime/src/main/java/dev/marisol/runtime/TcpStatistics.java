@@ -1,0 +1,20 @@
+package dev.marisol.runtime;
+
+/**
+ * What {@code TCP_INFO} tells a process about the path of one connection.
+ *
+ * @param retransmissionCount the packets that were sent again so far
+ * @param roundTripNanos the smoothed time from a packet to its acknowledgement
+ */
+public record TcpStatistics(long retransmissionCount, long roundTripNanos) {
+  public static final TcpStatistics NONE = new TcpStatistics(0, 0);
+
+  /** The timeouts in a row at which a connection is reset. They take about 1.5 s. */
+  public static final int MAX_RETRANSMISSIONS = 3;
+
+  /** Returns the statistics of both paths in series. */
+  public TcpStatistics add(TcpStatistics other) {
+    return new TcpStatistics(
+        retransmissionCount + other.retransmissionCount, roundTripNanos + other.roundTripNanos);
+  }
+}
