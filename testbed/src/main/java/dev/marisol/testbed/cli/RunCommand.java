@@ -18,6 +18,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
+import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.CpuMarginRunner;
 import java.io.IOException;
@@ -137,7 +138,10 @@ final class RunCommand implements Callable<Integer> {
     List<PlannedRun> runs =
         PlannedRun.planRuns(document, serviceOptions.selectControls(document, controlSets));
     for (PlannedRun run : runs) {
-      serviceOptions.checkScenario(run.scenario());
+      serviceOptions.checkScenario(run.scenario(), isFirstHost(run.scenario()));
+      if (run.scenario().service() != null) {
+        ProxiedRunner.checkRun(run.scenario(), run.controls());
+      }
       ControlLists.validateSets(
           spec.commandLine(), List.of(run.controls()), run.scenario(), simulated);
       checkHosts(run.scenario());
@@ -195,6 +199,14 @@ final class RunCommand implements Callable<Integer> {
       }
       return jobs.awaitResult(JobPool.collectAll(runDirectories));
     }
+  }
+
+  private boolean isFirstHost(Scenario scenario) {
+    if (hostOptions == null || simulated) {
+      return true;
+    }
+    HostList hosts = hostOptions.createHostList(spec.commandLine(), scenario.topology());
+    return hosts.getRank(hosts.localIndex()) == 0;
   }
 
   private void checkHosts(Scenario scenario) {

@@ -20,7 +20,6 @@ record RunSeries(ChainRunner runner, Path directory, PrintWriter out, PrintWrite
    * @throws IOException if no run finished
    */
   List<Path> executeRuns(List<PlannedRun> runs) throws IOException, InterruptedException {
-    runs.forEach(run -> ProxiedRunner.checkRun(run.scenario(), run.controls()));
     List<Path> runDirectories = new ArrayList<>();
     boolean hasFinishedRun = false;
     for (PlannedRun run : runs) {

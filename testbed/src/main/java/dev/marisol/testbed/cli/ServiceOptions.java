@@ -24,7 +24,8 @@ final class ServiceOptions {
   private static final List<String> CHAIN_OPTIONS =
       List.of(
           "--simulate",
-          "--hosts",
+          "--load-hosts",
+          "--generator-hosts",
           "--y",
           "--rows",
           "--seeds",
@@ -56,8 +57,12 @@ final class ServiceOptions {
     return spec.commandLine().getParseResult().hasMatchedOption(name);
   }
 
-  /** Refuses what would otherwise fail after the service has had load or a fault. */
-  void checkScenario(Scenario scenario) {
+  /**
+   * Refuses what would otherwise fail after the service has had load or a fault.
+   *
+   * @param runsCommands false on all hosts of a run but the first, which need none of the programs
+   */
+  void checkScenario(Scenario scenario, boolean runsCommands) {
     ServiceSpec service = scenario.service();
     if (service == null) {
       return;
@@ -74,6 +79,9 @@ final class ServiceOptions {
       }
     }
     var unused = RequestTemplate.createAll(service);
+    if (!runsCommands) {
+      return;
+    }
     checkCommands(
         Stream.concat(
                 Stream.of(service.reset(), service.verify()),

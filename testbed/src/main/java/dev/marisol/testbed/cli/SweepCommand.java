@@ -147,7 +147,7 @@ final class SweepCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ServiceSweepRun sweep = new ServiceSweepRun(document, xAxis, out);
     Scenario scenario = document.resolve();
-    serviceOptions.checkScenario(scenario);
+    serviceOptions.checkScenario(scenario, /* runsCommands= */ true);
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
       return sweep.runSweep(directory, scenarioOptions.listInputFiles());

@@ -98,12 +98,12 @@ public final class ProcessRunner implements ChainRunner {
           ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group, ports);
         try {
-          if (scenario.service() != null) {
-            runService(run, log);
-          } else if (session == null) {
-            run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
-          } else {
+          if (session != null) {
             run.runWithHosts(session, log);
+          } else if (scenario.service() != null) {
+            runService(run, log);
+          } else {
+            run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
           }
         } catch (IOException failure) {
           handleFailure(failure, run, startNanos > 0, log);
@@ -141,7 +141,7 @@ public final class ProcessRunner implements ChainRunner {
 
   private void runService(Run run, EventLogWriter log) throws IOException, InterruptedException {
     try {
-      run.runService(hasRunService);
+      run.runService(HostGroup.SINGLE_HOST, hasRunService);
     } catch (IOException failure) {
       log.writeEvent(new Event.RunFailed(0, String.valueOf(failure.getMessage())));
       throw failure;
@@ -171,11 +171,18 @@ public final class ProcessRunner implements ChainRunner {
       group.runBlocking(() -> syncLog(log), () -> {});
       try (NetworkHostGroup hosts =
           new NetworkHostGroup(
-              session, group.getLoop(), group.getRecorder(), layout.hostsByNode())) {
+              session,
+              group.getLoop(),
+              group.getRecorder(),
+              scenario.service() == null ? layout.hostsByNode() : List.of())) {
         var unused =
             hosts
                 .monitorHosts(SILENCE_TIMEOUT.plus(longestDeclaredFault), emptyDisks)
                 .whenComplete((never, loss) -> group.fail(loss));
+        if (scenario.service() != null) {
+          runService(hosts, /* followsAnotherRun= */ session.getRunIndex() > 0);
+          return;
+        }
         group
             .getLoop()
             .execute(() -> hosts.copySamples(scenario.topology().getFirstIndex(Tier.STORE)));
@@ -239,10 +246,14 @@ public final class ProcessRunner implements ChainRunner {
           Footprint.measureFootprint(cluster.getPids().values(), startupTime));
     }
 
-    void runService(boolean followsAnotherRun) throws IOException, InterruptedException {
+    void runService(HostGroup hosts, boolean followsAnotherRun)
+        throws IOException, InterruptedException {
+      if (hosts.findOriginNanos().isPresent()) {
+        throw new IOException(
+            "a host cannot rejoin a run of a service, since its commands must not run twice");
+      }
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
-      RunContext context =
-          new RunContext(group.getLoop(), load, HostGroup.SINGLE_HOST, group.getRecorder());
+      RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
       try (ServiceUnderTest service =
           new ServiceUnderTest(
               scenario,

@@ -47,6 +47,20 @@ public interface HostGroup {
     return CompletableFuture.completedFuture(Duration.ZERO);
   }
 
+  /** Returns whether this is the host that does what must be done only once. */
+  default boolean isFirstHost() {
+    return true;
+  }
+
+  /**
+   * Completes on the first host with the {@code localBytes} of every host, and fails if one is
+   * lost. On the others it completes at once with nothing, and they must stay in the run until the
+   * first has their bytes. A run calls it at most once.
+   */
+  default CompletableFuture<List<byte[]>> gatherBytes(byte[] localBytes) {
+    return CompletableFuture.completedFuture(List.of(localBytes));
+  }
+
   /** Gives the other hosts the latest figures of this one. */
   default void shareProgress(HostProgress progress) {}
 

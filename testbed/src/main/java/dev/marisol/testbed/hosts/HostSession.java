@@ -84,6 +84,11 @@ public final class HostSession implements AutoCloseable {
     runId = waitForHosts(protocol::joinRun);
   }
 
+  /** Returns the index of the current run. */
+  public int getRunIndex() {
+    return runIndex;
+  }
+
   /** Returns the random id on which the hosts agreed in {@link #joinRun}. */
   public long getRunId() {
     return runId;

@@ -2,6 +2,7 @@ package dev.marisol.testbed.hosts;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.HostProgress;
 import dev.marisol.testbed.phase.RunEndedException;
@@ -97,6 +98,38 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   }
 
   @Override
+  public boolean isFirstHost() {
+    return session.getHosts().getRank(session.getHosts().localIndex()) == 0;
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> gatherBytes(byte[] localBytes) {
+    HostList hosts = session.getHosts();
+    ShareKey key =
+        new ShareKey(
+            ShareKey.Kind.GATHERED,
+            session.getRunIndex(),
+            session.getRunId(),
+            hosts.getHostOfRank(0),
+            0);
+    if (!isFirstHost()) {
+      session.updateProtocol(
+          protocol -> protocol.getExchange().offerGatheredBytes(key, localBytes));
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<CompletableFuture<byte[]>> shares =
+        IntStream.range(0, hosts.names().size())
+            .mapToObj(
+                host ->
+                    host == hosts.localIndex()
+                        ? CompletableFuture.completedFuture(localBytes)
+                        : callProtocol(protocol -> protocol.getExchange().fetchShare(host, key)))
+            .toList();
+    return Futures.runAll(shares, share -> share)
+        .thenApply(done -> shares.stream().map(CompletableFuture::join).toList());
+  }
+
+  @Override
   public void shareProgress(HostProgress progress) {
     session.updateProtocol(protocol -> protocol.shareProgress(progress));
   }
@@ -128,8 +161,8 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
     }
   }
 
-  private CompletableFuture<Long> callProtocol(
-      Function<RunnerProtocol, CompletableFuture<Long>> operation) {
+  private <T> CompletableFuture<T> callProtocol(
+      Function<RunnerProtocol, CompletableFuture<T>> operation) {
     return session
         .callProtocol(operation)
         .whenCompleteAsync((value, failure) -> {}, this::executeOnLoop);

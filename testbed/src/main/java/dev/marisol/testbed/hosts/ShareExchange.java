@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ final class ShareExchange {
   private final HostLinks<RunnerMessage> links;
   private final IntPredicate isLost;
   private Function<ShareKey, CompletableFuture<byte[]>> shares = key -> new CompletableFuture<>();
+  private Map<ShareKey, byte[]> gatheredByKey = Map.of();
 
   ShareExchange(EventLoop loop, HostLinks<RunnerMessage> links, IntPredicate isLost) {
     this.loop = loop;
@@ -42,7 +44,16 @@ final class ShareExchange {
     shares = newShares;
   }
 
+  /** Offers {@code bytes} beside the shares, in place of those of an earlier run. */
+  void offerGatheredBytes(ShareKey key, byte[] bytes) {
+    gatheredByKey = Map.of(key, bytes);
+  }
+
   RunnerMessage serveChunk(ChunkRequest request) {
+    byte[] gathered = gatheredByKey.get(request.key());
+    if (gathered != null) {
+      return createChunk(gathered, request.offset());
+    }
     return shares
         .apply(request.key())
         .<RunnerMessage>thenApply(share -> createChunk(share, request.offset()))

@@ -23,6 +23,8 @@ record ShareKey(Kind kind, int runIndex, long runId, int reporter, long shedLate
     /** The event logs that the reporter has collected. */
     ALL_LOGS,
     /** The summaries of one host's rider histories, given {@link #ALL_LOGS}. */
-    SUMMARIES
+    SUMMARIES,
+    /** What one host gives to {@link NetworkHostGroup#gatherBytes}, during the run. */
+    GATHERED
   }
 }

@@ -139,6 +139,7 @@ public final class SharedCheck implements AutoCloseable {
     return switch (key.kind()) {
       case OWN_LOGS -> readLogs(key);
       case ALL_LOGS -> throw new IOException("this host has not collected the event logs");
+      case GATHERED -> throw new IOException("this host has ended the run");
       case SUMMARIES -> summarizeHistories(key);
     };
   }

@@ -28,6 +28,7 @@ import org.apache.commons.lang3.StringUtils;
 /**
  * Runs a service with controls on by putting a proxy in front of it for the duration of the run.
  * The proxy has its defaults, the riders' timeout and the critical routes. Other runs pass through.
+ * With several hosts each has a proxy of its own, so that none listens beyond loopback.
  */
 public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
 

@@ -1,14 +1,10 @@
 package dev.marisol.testbed.service;
 
 import dev.marisol.testbed.load.RequestTemplate;
-import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.load.TlsProperties;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;
-import java.io.Writer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +12,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,33 +71,13 @@ final class ServiceCommands implements AutoCloseable {
     Objects.requireNonNull(faultsByIndex.get(faultIndex)).runFault();
   }
 
-  /** Returns the exit status of {@code verify}. Every {@link ServiceMonitor} must be closed. */
-  int runVerify(Path runDirectory) throws IOException, InterruptedException {
-    Path idFile = mergeAnsweredIds(runDirectory).toAbsolutePath();
+  /** Returns the exit status of {@code verify}, which is given the ids in {@code idFile}. */
+  int runVerify(Path idFile) throws IOException, InterruptedException {
     return runCommand(
-        "verify", service.verify(), Map.of(ANSWERED_IDS_VARIABLE, idFile.toString()), verifyLog);
-  }
-
-  /** Replaces the file of each process with one that has each id once, in ascending order. */
-  private static Path mergeAnsweredIds(Path runDirectory) throws IOException {
-    LongStream.Builder ids = LongStream.builder();
-    try (DirectoryStream<Path> parts =
-        Files.newDirectoryStream(runDirectory, ServiceMonitor.ID_FILE_GLOB)) {
-      for (Path part : parts) {
-        try (Stream<String> lines = Files.lines(part)) {
-          lines.mapToLong(Long::parseLong).forEach(ids);
-        }
-        Files.delete(part);
-      }
-    }
-    Path file = runDirectory.resolve(ServiceMonitor.MERGED_ID_FILE_NAME);
-    try (Writer writer = Files.newBufferedWriter(file)) {
-      for (PrimitiveIterator.OfLong id = ids.build().sorted().distinct().iterator();
-          id.hasNext(); ) {
-        writer.write(id.nextLong() + "\n");
-      }
-    }
-    return file;
+        "verify",
+        service.verify(),
+        Map.of(ANSWERED_IDS_VARIABLE, idFile.toAbsolutePath().toString()),
+        verifyLog);
   }
 
   private int runCommand(

@@ -22,11 +22,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
  * A user's own HTTP service, whose faults are the user's commands. Closing it, or the end of this
  * JVM by a signal, removes every fault that is still in effect.
+ *
+ * <p>In a run of several hosts, each probes the service, sends its share of the load and watches
+ * the health of that share. Only the first host runs commands and records the faults.
  */
 public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   /** Shares of the starting rate. A cold service, or a cold generator, cannot take all of it. */
@@ -83,7 +87,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     Duration probeTimeout = timeout.plus(createProbe().getMaxDuration());
     List<Step> steps = new ArrayList<>();
     if (!service.reset().isEmpty()) {
-      steps.add(createCommandStep("resetting the service", commands::runReset));
+      steps.add(createCommandStep("resetting the service", this::resetService));
     }
     steps.add(
         followsAnotherRun || !service.reset().isEmpty()
@@ -99,8 +103,13 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     steps.add(
         new Step(
             "warming up",
-            timeout.plus(service.warmUp()),
-            () -> warmUp().thenRun(this::watchHealth)));
+            // Another host may still be waiting for the service.
+            probeTimeout.plus(timeout).plus(service.warmUp()),
+            () ->
+                waitForHosts("generators")
+                    .thenCompose(ready -> warmUp())
+                    .thenCompose(warm -> waitForHosts("warm-up"))
+                    .thenRun(this::watchHealth)));
     return steps;
   }
 
@@ -109,11 +118,24 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
         group.getLoop(), scenario, scenario.rider().calls().timeout(), probeMonitor.getClients());
   }
 
-  private Step createCommandStep(String description, ProcessGroup.BlockingTask task) {
+  private Step createCommandStep(String description, Supplier<CompletableFuture<?>> operation) {
     return new Step(
-        description,
-        RunSequence.getStepTimeout(scenario).plus(ServiceCommands.TIMEOUT),
-        () -> Futures.call(onDone -> group.runBlocking(task, onDone)));
+        description, RunSequence.getStepTimeout(scenario).plus(ServiceCommands.TIMEOUT), operation);
+  }
+
+  private CompletableFuture<Void> resetService() {
+    return (context.hosts().isFirstHost()
+            ? runBlocking(commands::runReset)
+            : Futures.getCompleted())
+        .thenCompose(done -> waitForHosts("reset"));
+  }
+
+  private CompletableFuture<Void> runBlocking(ProcessGroup.BlockingTask task) {
+    return Futures.call(onDone -> group.runBlocking(task, onDone));
+  }
+
+  private CompletableFuture<Void> waitForHosts(String key) {
+    return context.hosts().waitForHosts("service/" + key);
   }
 
   private CompletableFuture<Void> warmUp() {
@@ -133,7 +155,6 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   }
 
   private void watchHealth() {
-
     healthy =
         HealthGate.watchUntil(
                 context,
@@ -146,7 +167,8 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
                   if (failure != null) {
                     group.fail(failure);
                   }
-                });
+                })
+            .thenCompose(passed -> waitForHosts("healthy"));
   }
 
   @Override
@@ -159,33 +181,34 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
         .thenRun(
             () -> {
               activeLabelsByIndex.remove(faultIndex);
-              context
-                  .recorder()
-                  .recordEvent(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex));
+              recordOnFirstHost(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex));
             });
   }
 
   /** A fault that is not a command is a surge, which the generators apply. */
   private CompletableFuture<Void> startFault(int faultIndex, Fault fault) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
-    context
-        .recorder()
-        .recordEvent(
-            timeNanos ->
-                new Event.FaultStarted(
-                    timeNanos,
-                    faultIndex,
-                    fault.type(),
-                    fault.describeTarget(),
-                    List.of(),
-                    List.of(),
-                    fault.factor(),
-                    0,
-                    false));
-    return fault instanceof Fault.Command
-        ? Futures.call(
-            onRemoved -> group.runBlocking(() -> commands.runFault(faultIndex), onRemoved))
+    recordOnFirstHost(
+        timeNanos ->
+            new Event.FaultStarted(
+                timeNanos,
+                faultIndex,
+                fault.type(),
+                fault.describeTarget(),
+                List.of(),
+                List.of(),
+                fault.factor(),
+                0,
+                false));
+    return fault instanceof Fault.Command && context.hosts().isFirstHost()
+        ? runBlocking(() -> commands.runFault(faultIndex))
         : Futures.sleep(context.loop(), fault.duration().toNanos());
+  }
+
+  private void recordOnFirstHost(LongFunction<Event> factory) {
+    if (context.hosts().isFirstHost()) {
+      context.recorder().recordEvent(factory);
+    }
   }
 
   @Override
@@ -207,11 +230,20 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
             () -> Futures.call(context.load()::readBack).thenRun(probeMonitor::close));
     return service.verify().isEmpty()
         ? List.of(closing)
-        : List.of(closing, createCommandStep("verifying", this::runVerify));
+        : List.of(closing, createCommandStep("verifying", this::verifyService));
   }
 
-  private void runVerify() throws IOException, InterruptedException {
-    int exitStatus = commands.runVerify(runDirectory);
+  private CompletableFuture<Void> verifyService() {
+    CompletableFuture<byte[]> localIds = new CompletableFuture<>();
+    return runBlocking(() -> localIds.complete(AnsweredIds.takeLocalIds(runDirectory)))
+        .thenCompose(taken -> context.hosts().gatherBytes(localIds.join()))
+        .thenCompose(
+            shares ->
+                shares.isEmpty() ? Futures.getCompleted() : runBlocking(() -> runVerify(shares)));
+  }
+
+  private void runVerify(List<byte[]> idShares) throws IOException, InterruptedException {
+    int exitStatus = commands.runVerify(AnsweredIds.writeMergedFile(idShares, runDirectory));
     context
         .loop()
         .execute(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.marisol.node.process.PortLease;
 import dev.marisol.testbed.HostNoise;
 import dev.marisol.testbed.cli.MarisolCommand;
 import java.io.IOException;
@@ -121,6 +122,16 @@ class OwnServiceIT {
   }
 
   private void startScenario(String subcommand, String... options) throws IOException {
+    writeScenario();
+    startCommand(
+        Stream.concat(Stream.of(subcommand, "fares.yaml", "--output=out"), Stream.of(options))
+            .toList());
+  }
+
+  private void writeScenario() throws IOException {
+    if (Files.exists(directory.resolve("fares.yaml"))) {
+      return;
+    }
     Files.writeString(
         directory.resolve("fares.yaml"),
         """
@@ -140,12 +151,13 @@ class OwnServiceIT {
              start: [sh, -c, "printenv FARE_TOKEN; touch started broken"], stop: [rm, broken]}
         """
             .formatted(server.getAddress().getPort()));
-    startCommand(
-        Stream.concat(Stream.of(subcommand, "fares.yaml", "--output=out"), Stream.of(options))
-            .toList());
   }
 
   private void startCommand(List<String> arguments) throws IOException {
+    startCommand(arguments, "terminal");
+  }
+
+  private void startCommand(List<String> arguments, String outputName) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -159,7 +171,8 @@ class OwnServiceIT {
         new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("terminal").toFile());
+            .redirectOutput(directory.resolve(outputName).toFile());
+    builder.environment().put("MARISOL_TOKEN", "0123456789abcdef");
     builder.environment().put("FARE_TOKEN", SECRET);
     builder
         .environment()
@@ -252,7 +265,7 @@ class OwnServiceIT {
         """
         --set=service.requests=[
           {name: fare, path: "/fares/{key}"},
-          {name: login, method: POST, path: /shop/sessions, extract: {token: $.token}},
+          {name: login, method: POST, path: /shop/sessions, body: '"${FARE_TOKEN}"', extract: {token: $.token}},
           {name: order, method: POST, path: "/shop/orders/{id}", headers: {Authorization: "{token}"}, critical: true}]""",
         "--set=journeys.buy=[{request: fare, think_time: 100ms}, {request: order, repeat: 2}]",
         "--set=populations=[{name: people, share: 1, journey: buy}]",
@@ -269,6 +282,50 @@ class OwnServiceIT {
         .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
     assertThat(forwardedPriorities).as("the priorities that the proxy adds").doesNotContain("null");
     assertNoSecretIsWritten();
+  }
+
+  /** The second host is in the same directory, so a command that it ran would be counted too. */
+  @Test
+  void runsEachCommandOnceAndVerifiesTheIdsOfBothHosts() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      List<String> options =
+          List.of(
+              "--allow-commands",
+              "--controls=on",
+              "--hosts=127.0.0.1,127.0.0.1",
+              "--bind=127.0.0.1",
+              "--base-port=" + ports.acquirePorts(2),
+              "--set=service.reset=[sh, -c, 'echo reset >>commands']",
+              "--set=faults.0.start=[sh, -c, 'echo start >>commands; touch broken']",
+              "--set=faults.0.stop=[sh, -c, 'echo stop >>commands; rm broken']",
+              "--set=service.verify=[sh, -c, 'echo verify >>commands; cp $MARISOL_ANSWERED_IDS ids']");
+      writeScenario();
+      startCommand(
+          Stream.concat(
+                  Stream.of("run", "fares.yaml", "--host-index=1", "--output=second"),
+                  options.stream())
+              .toList(),
+          "second-terminal");
+      Process second = process;
+      try {
+        startRun(
+            Stream.concat(Stream.of("--host-index=0"), options.stream()).toArray(String[]::new));
+
+        assertThat(waitForOutput()).contains("Report: ").doesNotContain("Exception");
+        assertThat(second.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+        assertThat(second.exitValue()).isEqualTo(process.exitValue());
+      } finally {
+        second.destroyForcibly();
+      }
+    }
+    assertThat(directory.resolve("commands")).hasContent("reset\nstart\nstop\nverify");
+    assertThat(Files.readAllLines(directory.resolve("ids")))
+        .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
+    HostNoise.removeHostSamples(
+        List.of(directory.resolve("out/on"), directory.resolve("second/on")));
+    assertThat(directory.resolve("second/on/riders-1.history")).exists();
+    startCommand(List.of("check", "out", "second", "--output=both"));
+    assertExit(0, "recovered");
   }
 
   private void assertNoSecretIsWritten() throws IOException {
