@@ -46,7 +46,8 @@ import javax.management.remote.JMXServiceURL;
  * Measures one load generator process of the build on the class path, for generator-cost. Its
  * gateways are the project's HTTP server with a handler that answers each read at once, or never.
  *
- * <p>Usage: {@code GeneratorCost DIRECTORY answered|silent CONTROLS RATE GENERATOR_COUNT PROTOCOL}
+ * <p>Usage: {@code GeneratorCost DIRECTORY answered|silent CONTROLS RATE GENERATOR_COUNT PROTOCOL
+ * [RIDER_COUNT]}
  */
 public final class GeneratorCost {
   private static final long SECOND = 1_000_000_000;
@@ -75,8 +76,9 @@ public final class GeneratorCost {
     int rate = Integer.parseInt(arguments[3]);
     KeyPartition partition = new KeyPartition(0, Integer.parseInt(arguments[4]));
     String yaml =
-        "{workload: {rate: %d, booking_share: 0}, rider: {protocol: %s}}"
-            .formatted(rate * partition.generatorCount(), arguments[5]);
+        "workload: {rate: %d, booking_share: 0}\nrider: {protocol: %s}\n"
+                .formatted(rate * partition.generatorCount(), arguments[5])
+            + (arguments.length > 6 ? formatJourneys(Double.parseDouble(arguments[6]), rate) : "");
     Scenario scenario = ScenarioDocument.parse(yaml, "benchmark").resolve();
     int loopCount = partition.countLoops(scenario, controls);
     Process process =
@@ -115,6 +117,16 @@ public final class GeneratorCost {
         sumFields(process, "status", "VmRSS:") >> 10);
     input.close();
     process.waitFor();
+  }
+
+  /** Returns journeys of four reads, of which one generator has {@code riderCount} in progress. */
+  private static String formatJourneys(double riderCount, int rate) {
+    long thinkMillis = Math.round(1000 * riderCount / (0.75 * rate));
+    return """
+        populations: [{name: people, share: 1, journey: browse}]
+        journeys: {browse: [{request: availability, repeat: 4, think_time: {min: %dms, max: %dms}}]}
+        """
+        .formatted(thinkMillis / 2, thinkMillis * 3 / 2);
   }
 
   private void handleEvent(String line) {

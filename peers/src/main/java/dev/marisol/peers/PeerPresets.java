@@ -56,6 +56,7 @@ public final class PeerPresets {
    * @throws IllegalArgumentException naming an unknown key or a bad value
    */
   public static void validateParameters(Map<String, String> parameters) {
+    var unused = ClientRateLimiter.create(parameters, () -> 0);
     for (PeerLimiter peer : PeerLimiter.values()) {
       // The largest defaults accept whatever some control set accepts.
       configureLibrary(peer, parameters, COMBINED_QUEUE_MILLIS, 1);

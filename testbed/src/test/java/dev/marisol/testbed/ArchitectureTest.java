@@ -117,7 +117,8 @@ class ArchitectureTest {
         .resideOutsideOfPackage(toPattern("peers"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("com.netflix..", "io.github.resilience4j..", "com.alibaba..")
+        .resideInAnyPackage(
+            "com.netflix..", "io.github.resilience4j..", "com.alibaba..", "io.github.bucket4j..")
         .check(CLASSES);
   }
 

@@ -2,6 +2,7 @@ package dev.marisol.node.assembly;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.fairness.ClientRanker;
+import dev.marisol.peers.ClientRateLimiter;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.PeerLimiter;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ControlParameters {
     for (String key : parameters.keySet()) {
       if (!key.equals(SLOWDOWN_TOLERANCE)
           && !key.equals(BURST_COUNT)
+          && !key.startsWith(ClientRateLimiter.NAME + ".")
           && !REPLACED_KEYS.contains(key)
           && Stream.of(PeerLimiter.values())
               .noneMatch(peer -> key.startsWith(peer.getName() + "."))) {

@@ -2,6 +2,7 @@ package dev.marisol.node.assembly;
 
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.peers.ClientRateLimiter;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.ScopedEnvironment;
@@ -69,6 +70,9 @@ public final class RunningNode implements RiderHandler {
   /** Null until a request states its client, so that other chains do not pay for its tables. */
   private @Nullable ClientAdmission clients;
 
+  /** A peer's limit per client. It is created and replaced together with {@link #clients}. */
+  private @Nullable ClientRateLimiter clientLimiter;
+
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
   RunningNode(
@@ -114,9 +118,19 @@ public final class RunningNode implements RiderHandler {
       Message message, RequestContext context, Responder responder, RequestHandler next) {
     if (clients == null && message instanceof ClientRequest) {
       clients = new ClientAdmission(settings, environment.loop(), metrics, secret);
+      clientLimiter =
+          settings.controls().peer() == null
+              ? null
+              : ClientRateLimiter.create(settings.controlParameters(), environment.loop())
+                  .orElse(null);
     }
     if (clients == null) {
       next.handle(message, context, responder);
+    } else if (clientLimiter != null
+        && message instanceof ClientRequest request
+        && !clientLimiter.tryAcquirePermit(request.clientId())) {
+      LoopAdmission.countShed(metrics, /* isGateway= */ true);
+      responder.reply(Refusal.SHED);
     } else {
       clients.handle(message, context, responder, next);
     }

@@ -19,6 +19,9 @@ record RequestFactory(int keyOffset, String bookingIdPrefix)
     implements JourneyScript, JourneyScript.Session {
   static final RequestFactory MEASURED = new RequestFactory(0, "r");
 
+  /** Keeps a gateway from counting the requests of a warm-up against the clients of the run. */
+  private static final long WARM_UP_CLIENT_OFFSET = 1L << 50;
+
   @Override
   public RiderRequest createRequest(Arrival arrival) {
     int key = arrival.key() + keyOffset;
@@ -40,7 +43,10 @@ record RequestFactory(int keyOffset, String bookingIdPrefix)
 
   @Override
   public Message addIdentity(Message request, long clientId, @Nullable String ticket) {
-    return new ClientRequest((RiderRequest) request, clientId, ticket);
+    return new ClientRequest(
+        (RiderRequest) request,
+        keyOffset == 0 ? clientId : clientId + WARM_UP_CLIENT_OFFSET,
+        ticket);
   }
 
   @Override
