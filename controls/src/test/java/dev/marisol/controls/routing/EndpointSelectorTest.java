@@ -1,6 +1,7 @@
 package dev.marisol.controls.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.ManualClock;
 import java.time.Duration;
@@ -44,6 +45,35 @@ class EndpointSelectorTest {
     assertThat(selectForEachHash()).containsExactly(0, 1, 2, 4, 5, 6, 7);
     endpoints.subList(0, 8).forEach(endpoint -> endpoint.health = Health.DOWN);
     assertThat(selectForEachHash()).containsExactly(8, 9);
+  }
+
+  @Test
+  void leavesAPartitionOnlyIfNoneOfItsEndpointsIsHealthy() {
+    selector.setPartitions(List.of(0, 2, 6));
+    endpoints.get(3).health = Health.SUSPECT;
+    assertThat(selectForEachHash()).containsExactly(2, 4, 5);
+    endpoints.subList(2, 6).forEach(endpoint -> endpoint.health = Health.DOWN);
+    assertThat(selectForEachHash()).containsExactly(0, 1, 6, 7, 8, 9);
+  }
+
+  @Test
+  void roundRobinStaysInThePartitionOfTheHome() {
+    EndpointSelector roundRobin =
+        new EndpointSelector(endpoints, EndpointSelector.Balancing.ROUND_ROBIN);
+    roundRobin.setPartitions(List.of(0, 2, 6));
+
+    assertThat(roundRobin.usesHome()).isTrue();
+    assertThat(IntStream.range(0, 4).map(call -> roundRobin.selectEndpoint(3, 0, new Route())))
+        .containsExactlyInAnyOrder(2, 3, 4, 5);
+  }
+
+  @Test
+  void rejectsPartitionsThatDoNotAscendFromZeroWithinTheEndpoints() {
+    for (List<Integer> firstIndexes :
+        List.of(List.<Integer>of(), List.of(1), List.of(0, 5, 5), List.of(0, 10), List.of(0, 11))) {
+      assertThatThrownBy(() -> selector.setPartitions(firstIndexes))
+          .hasMessageContaining("firstIndexes must ascend from 0 and be below 10");
+    }
   }
 
   @Test

@@ -28,8 +28,6 @@ final class CacheClient implements Destination {
     this.filtered = calls.wrapCache(endpoint);
     this.slowDelayNanos = failover == null ? Long.MAX_VALUE : FailoverTimes.MIN_DELAY_NANOS;
     this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
-    // An idle connection must not count as healthy throughout a partition.
-    endpoint.keepAlive();
   }
 
   Endpoint getEndpoint() {

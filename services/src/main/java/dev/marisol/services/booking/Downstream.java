@@ -13,6 +13,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.AdmissionPolicy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class Downstream {
         .listOverlaps(membership.bookingNodes().nextRanges())
         .stream()
         .filter(overlap -> overlap.otherOwner() == bookingIndex)
-        .forEach(overlap -> connectCache(overlap.owner()));
+        .forEach(overlap -> connectCache(overlap.owner()).getEndpoint().keepAlive());
   }
 
   /** Returns the index within the cache tier of the node that holds {@code key}. */
@@ -124,6 +125,13 @@ final class Downstream {
     if (cache == null) {
       cache = new CacheClient(topology.getNodeIndex(Tier.CACHE, index), calls);
       caches[index] = cache;
+      // An idle connection must not count as healthy throughout a partition. That to another cell
+      // may, since its pings would outlast the failover that opened it.
+      if (!Collections.disjoint(
+          router.listCells(nodeIndex),
+          router.listCells(topology.getNodeIndex(Tier.CACHE, index)))) {
+        cache.getEndpoint().keepAlive();
+      }
     }
     return cache;
   }

@@ -111,9 +111,12 @@ public final class GatewayService implements Service, CacheHolder {
     }
 
     this.retryRanker = new RetryRanker(settings.riderTimeoutNanos(), loop);
+    // The gateways of one cell fill their workers together, but those of another cell may have
+    // room.
+    Refusal shedReply = settings.topology().cells() == 1 ? Refusal.SHED : Refusal.LOCAL_SHED;
     RequestHandler staged =
         controls.calls().hasBudget()
-            ? new RiderRetryLimiter(loop, metrics).wrapStage(stage, this::executeRequest)
+            ? new RiderRetryLimiter(loop, metrics).wrapStage(stage, this::executeRequest, shedReply)
             : new StagedHandler(stage, this::executeRequest);
     RetryBudget budget = controls.calls().findFailoverBudget();
     this.resender = budget == null ? null : createResender(stage, budget);

@@ -31,14 +31,17 @@ final class RiderRetryLimiter {
 
   /**
    * Returns {@code handler} behind {@code stage}. Retries are refused only while they would queue.
+   *
+   * @param shedReply the reply to a request that {@code stage} sheds
    */
-  RequestHandler wrapStage(ServiceStage stage, RequestHandler handler) {
+  RequestHandler wrapStage(ServiceStage stage, RequestHandler handler, Refusal shedReply) {
     RequestHandler staged =
         new StagedHandler(
             stage,
             (request, context, responder) ->
                 handler.handle(
-                    request, context, isLimited(context) ? chargeRefusal(responder) : responder));
+                    request, context, isLimited(context) ? chargeRefusal(responder) : responder),
+            shedReply);
     return (request, context, responder) -> {
       if (!context.isRetry()) {
         budget.recordRequest();

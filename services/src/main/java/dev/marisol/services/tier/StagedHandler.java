@@ -10,8 +10,15 @@ import dev.marisol.services.protocol.Refusal;
 public final class StagedHandler implements RequestHandler {
   private final ServiceStage stage;
   private final RequestHandler handler;
+  private final Refusal shedReply;
 
   public StagedHandler(ServiceStage stage, RequestHandler handler) {
+    this(stage, handler, Refusal.SHED);
+  }
+
+  /** Creates a handler that answers with {@code shedReply} if the stage itself sheds a request. */
+  public StagedHandler(ServiceStage stage, RequestHandler handler, Refusal shedReply) {
+    this.shedReply = shedReply;
     this.stage = stage;
     this.handler = handler;
   }
@@ -36,7 +43,7 @@ public final class StagedHandler implements RequestHandler {
 
       @Override
       public void onRefused(Refusal refusal) {
-        responder.reply(refusal);
+        responder.reply(refusal == Refusal.SHED ? shedReply : refusal);
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.marisol.testbed.hosts;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -16,10 +17,12 @@ import java.util.stream.Stream;
 
 /**
  * Assigns nodes to hosts one at a time. Each goes to the zone that holds the least of its data, and
- * there to the host with the fewest nodes of its tier. Deterministic; for one use.
+ * then the fewest of its tier and cell, and there to the host with the fewest nodes of its tier.
+ * Deterministic; for one use.
  */
 final class ZonePlacement {
   private final Topology topology;
+  private final KeyRouter router;
   private final List<String> zones;
   private final Map<Integer, Integer> hostsByNode = new TreeMap<>();
   private final int[] nodeCounts;
@@ -27,6 +30,7 @@ final class ZonePlacement {
   /** {@code zones} has the zone of each host. */
   ZonePlacement(Topology topology, List<String> zones) {
     this.topology = topology;
+    this.router = KeyRouter.createInitial(topology);
     this.zones = zones;
     nodeCounts = new int[zones.size()];
   }
@@ -65,12 +69,28 @@ final class ZonePlacement {
             overlaps[host] += overlap;
             overlapsByZone.merge(zones.get(host), overlap, Double::sum);
           });
+      Map<String, Integer> cellCountsByZone = new HashMap<>();
+      Map<String, Double> laterOverlapsByZone = new HashMap<>();
+      for (int neighbour : listCellNeighbours(tier, index)) {
+        hostsByNode.forEach(
+            (other, host) -> {
+              if (other == neighbour) {
+                cellCountsByZone.merge(zones.get(host), 1, Integer::sum);
+              } else if (neighbour > node) {
+                laterOverlapsByZone.merge(
+                    zones.get(host), getOverlap(neighbour, other), Double::sum);
+              }
+            });
+      }
       int rotation = tier == Tier.STORE ? topology.getShard(node) : 0;
       int host =
           findBestHost(
               List.of(
                   candidate -> tier == Tier.STORE ? overlaps[candidate] : 0,
                   candidate -> overlapsByZone.getOrDefault(zones.get(candidate), 0.0),
+                  candidate -> cellCountsByZone.getOrDefault(zones.get(candidate), 0),
+                  // The later nodes of the cell will avoid the zones that hold their data.
+                  candidate -> 0 - laterOverlapsByZone.getOrDefault(zones.get(candidate), 0.0),
                   candidate -> tierCounts[candidate],
                   candidate -> tierCountsByZone.getOrDefault(zones.get(candidate), 0),
                   candidate -> nodeCounts[candidate],
@@ -80,6 +100,22 @@ final class ZonePlacement {
       tierCounts[host]++;
       tierCountsByZone.merge(zones.get(host), 1, Integer::sum);
     }
+  }
+
+  /**
+   * Returns the other nodes of {@code tier} in the first cell of the node at {@code index}, which
+   * take its load after a failure. It is empty for a chain of one cell, in which the counts of the
+   * whole tier say the same.
+   */
+  private List<Integer> listCellNeighbours(Tier tier, int index) {
+    if (topology.cells() == 1 || tier == Tier.STORE || index >= topology.countNodes(tier)) {
+      return List.of();
+    }
+    int cell = router.listCells(topology.getNodeIndex(tier, index)).first();
+    return router.listCellNodes(tier, cell).stream()
+        .filter(other -> other != index)
+        .map(other -> topology.getNodeIndex(tier, other))
+        .toList();
   }
 
   /** Returns the host with the lowest {@code costs}, of which each breaks the ties of the last. */

@@ -105,7 +105,7 @@ public final class LoadGenerator {
     ServiceSpec service = scenario.service();
     measuredScript =
         service == null
-            ? RequestFactory.MEASURED
+            ? RequestFactory.createMeasured(scenario)
             : new ServiceRequestFactory(service, partition, loop::nanoTime);
     measuredArrivals =
         PeriodArrivals.create(
@@ -124,7 +124,7 @@ public final class LoadGenerator {
     // The clients of a service keep the cookies and tokens of the warm-up.
     JourneyScript script =
         scenario.service() == null
-            ? new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-")
+            ? RequestFactory.createWarmUp(scenario, warmUpCount)
             : measuredScript;
     PeriodArrivals arrivals =
         PeriodArrivals.create(

@@ -110,7 +110,8 @@ final class ReadBackPhase {
 
     @Override
     public Message createRequest() {
-      return new RiderRequest.ReadBooking(key, RequestFactory.MEASURED.getBookingId(requestId));
+      return new RiderRequest.ReadBooking(
+          key, RequestFactory.createMeasured(scenario).getBookingId(requestId));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.marisol.testbed.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -120,6 +121,47 @@ class HostListTest {
       assertThat(List.of(0, 1, 2))
           .allMatch(
               host -> Math.abs(3 * Collections.frequency(tierHosts, host) - tierHosts.size()) <= 3);
+    }
+  }
+
+  @Property(seed = "1", tries = 40)
+  void noZoneHasMoreThanHalfOfTheGatewaysOrBookingNodesOfACell(
+      @ForAll @Size(3) List<@IntRange(min = 1, max = 6) Integer> zoneSizes,
+      @ForAll @IntRange(min = 12, max = 40) int gatewayCount,
+      @ForAll @IntRange(min = 12, max = 40) int bookingCount,
+      @ForAll @IntRange(min = 6, max = 60) int cacheCount) {
+    List<String> entries = new ArrayList<>();
+    for (int zone = 0; zone < zoneSizes.size(); zone++) {
+      entries.addAll(Collections.nCopies(zoneSizes.get(zone), "host@" + zone));
+    }
+    HostList list = createList(entries, 10000);
+    Topology topology = new Topology(gatewayCount, bookingCount, cacheCount, 3, 3);
+    KeyRouter router = KeyRouter.createInitial(topology);
+
+    List<Integer> hosts = list.assignNodes(topology);
+
+    for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING)) {
+      for (int cell = 0; cell < topology.cells(); cell++) {
+        List<String> zones =
+            router.listCellNodes(tier, cell).stream()
+                .map(index -> list.zones().get(hosts.get(topology.getNodeIndex(tier, index))))
+                .toList();
+        assertThat(zones)
+            .allMatch(zone -> Collections.frequency(zones, zone) <= (zones.size() + 1) / 2);
+      }
+    }
+  }
+
+  @Test
+  void eachZoneHasTwoOfTheSixBookingNodesOfACell() {
+    Topology topology = new Topology(24, 24, 12, 4, 3);
+    List<Integer> hosts =
+        createList(List.of("a@east", "b@west", "c@north"), 10000).assignNodes(topology);
+
+    for (int cell = 0; cell < topology.cells(); cell++) {
+      int firstNode = topology.getNodeIndex(Tier.BOOKING, 6 * cell);
+      assertThat(hosts.subList(firstNode, firstNode + 6))
+          .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
     }
   }
 

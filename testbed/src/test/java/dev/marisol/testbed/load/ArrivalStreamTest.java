@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sun.management.ThreadMXBean;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
@@ -64,6 +65,39 @@ class ArrivalStreamTest {
   void matchesTheConfiguredRate(double rate, int seconds, double tolerancePercent) {
     assertThat((double) listArrivals("workload: {rate: " + rate + "}", seconds).size())
         .isCloseTo(rate * seconds, withinPercentage(tolerancePercent));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5", "3, 3", "7, 2", "20, 2"})
+  void cellsChangeNoArrivalAndGiveEachGeneratorAnEvenShareOfFewCells(
+      int generatorCount, int maxCellCount) {
+    String yaml = "topology: {gateways: 31, booking_nodes: 33, cells: %d}";
+    Scenario scenario = parseScenario(yaml.formatted(5));
+    List<Arrival> expected = listArrivals(yaml.formatted(1), 1);
+    List<Arrival> arrivals = new ArrayList<>();
+    Map<Integer, Integer> generatorsByKey = new HashMap<>();
+
+    for (int index = 0; index < generatorCount; index++) {
+      KeyPartition partition = new KeyPartition(index, generatorCount);
+      List<Arrival> own =
+          listArrivals(
+              new ArrivalSources(scenario, partition, LoopShare.ALL_REQUESTS), SECOND, SECOND);
+      assertThat(own.size()).isCloseTo(expected.size() / generatorCount, withinPercentage(12));
+      assertThat(
+              own.stream()
+                  .map(Arrival::key)
+                  .map(new Cells(scenario.topology())::getCellOfKey)
+                  .distinct())
+          .hasSizeLessThanOrEqualTo(maxCellCount);
+      for (Arrival arrival : own) {
+        assertThat(generatorsByKey.put(arrival.key(), index)).isIn(null, index);
+      }
+      arrivals.addAll(own);
+    }
+
+    Comparator<Arrival> order = Comparator.comparingLong(Arrival::requestId);
+    assertThat(arrivals.stream().sorted(order).toList())
+        .isEqualTo(expected.stream().sorted(order).toList());
   }
 
   @Test

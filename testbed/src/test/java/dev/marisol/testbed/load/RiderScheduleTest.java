@@ -2,6 +2,8 @@ package dev.marisol.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.Cells;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.testing.Seeds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +36,10 @@ class RiderScheduleTest {
     rider.refreshCount = random.nextInt(21);
     rider.isSingleBooking = random.nextBoolean();
     rider.hasStartRecord = random.nextBoolean();
-    rider.session = random.nextBoolean() ? null : new RequestFactory(random.nextInt(), "");
+    rider.session =
+        random.nextBoolean()
+            ? null
+            : new RequestFactory(random.nextInt(), 1, new Cells(new Topology(1, 1, 1, 1, 1)), "");
     rider.ticket = random.nextBoolean() ? null : "ticket" + random.nextInt();
     return rider;
   }
