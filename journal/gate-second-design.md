@@ -95,8 +95,31 @@ A stall now limits only routes that usually meet their timeout. In 24 simulated 
 `tryAcquire` and `close` take about 300 ns on one thread, and 450 to 1,100 ns when two threads contend at 500,000 requests/s, on busy cores. The lock spins before it parks; its gain was within the noise.
 The test of 200 healthy services took 229 s, because a trial filtered its samples on every update, and updates followed the fastest route even when that was idle. It now takes 30 s.
 
+## Many routes in an overload
+
+A retrograde service of 30 routes that started in an overload stayed collapsed in a third of the seeds. Traces showed five causes. All of them come from each route having only one or two requests at the high concurrency,
+and three end the same way: hundreds of waiting requests start at once. Figures are the mean share of the capacity from 12 to 20 s, over 40 seeds, each on top of the last.
+
+| cause | change | twice the capacity | five times |
+|---|---|--:|--:|
+| | None | 64% | 65% |
+| The earlier group cannot grow, so a trial whose latency fell thirtyfold timed out as healthy | An enforced trial whose mean fell, with a little evidence, goes to the tracker as `INCONCLUSIVE`. Its limit sheds only once a round has seen a queue | 70% | 63% |
+| Baselines of seconds, measured in the queue, made the other routes look cheap, and those need no slot | The trial's requests bound the first baselines, and a measurement skips a route that had no request in it | 89% | 74% |
+| Each stalled route sent a probe for hung requests every second, more than the service completed | One probe a second for the gate | 87% | 74% |
+| The first route to meet its timeout 16 times made all others count as possible long polls | Only a route that did so before the trial | 90% | 81% |
+| A route whose one request took 1 s left as "faster" than a delay of 4 s | Not if it reached half of its timeout | 90% | 93% |
+
+The probe's row gains nothing alone, but without it the traced services never drained. On 100 new seeds the two columns went from 63% and 62% to 85% and 91%. At five times, all 100 have recovered after 40 s, against two thirds.
+The worst of 100 tenfold slowdowns of an exponential service keeps 37% instead of 8%. Of 2,000 new healthy services, 6 lose over 0.1%, against 5.
+
+These failed:
+
+- Any lower mean as `INCONCLUSIVE`. A healthy bimodal service lost 15%, with an evidence of 0.1.
+- No removal of slower routes from an enforced trial, and recent latencies or only verified baselines for the cheap routes' test. None changed a seed. I had guessed the cause before printing which rule removed the route.
+- Growth that accelerates with each round without a queue: 35% to 38% in a 24-fold slowdown at a low load, and a point less in three other cases. There, 160 requests enter the pool before any is late,
+  and take 10 s to drain. The trial's own delay hides the rise, since it holds back the requests that would show it.
+
 ## Still open
 
 - The remaining false limits are mostly a speed-up during a trial on a bimodal service.
-- A retrograde service of 30 routes that starts in an overload stays collapsed in about a quarter of the seeds.
-- One tenfold slowdown of a noisy service in about 12 ends its trial as healthy, and keeps under 25%.
+- At twice the capacity, about one retrograde service of 30 routes in 12 still fills with delayed requests before the rise is seen.

@@ -62,6 +62,7 @@ final class AdaptiveLimit implements LimitEstimator {
 
   private int failingRouteCount;
   private long updateNanos;
+  private long hangProbeNanos;
   private long minIntervalNanos = MIN_UPDATE_NANOS;
   private long updateIntervalNanos = MIN_UPDATE_NANOS;
 
@@ -71,6 +72,7 @@ final class AdaptiveLimit implements LimitEstimator {
     this.routes = routes;
     this.isAlwaysLimited = bounds.initial() < bounds.max();
     this.updateNanos = nowNanos;
+    this.hangProbeNanos = nowNanos;
     if (isAlwaysLimited) {
       groups.add(new RouteGroup(bounds, bounds.initial(), nowNanos));
     }
@@ -97,13 +99,18 @@ final class AdaptiveLimit implements LimitEstimator {
       }
       decision = route.group == null ? Decision.START : route.group.decideStart(route);
     }
-    // If every slot may be held by a hung request, only a new request can show that.
-    return decision != Decision.START
-            && route.countedCount > 0
-            && updateNanos - route.lastStartNanos > getHangNanos(route)
-            && route.getStallNanos(updateNanos) > getHangNanos(route)
-        ? Decision.START
-        : decision;
+    return decision != Decision.START && isHangProbeDue(route) ? Decision.START : decision;
+  }
+
+  /**
+   * If every slot may be held by a hung request, only a new request can show that. The routes share
+   * one such probe per interval, since one for each would keep an overloaded service from draining.
+   */
+  private boolean isHangProbeDue(RouteLoad route) {
+    return route.countedCount > 0
+        && updateNanos - hangProbeNanos >= MIN_HANG_NANOS
+        && updateNanos - route.lastStartNanos > getHangNanos(route)
+        && route.getStallNanos(updateNanos) > getHangNanos(route);
   }
 
   /** Returns the usual concurrency, unless timeouts at it would be over 1/8 of the usual rate. */
@@ -138,6 +145,9 @@ final class AdaptiveLimit implements LimitEstimator {
   @Override
   public void recordStart(Sample sample) {
     RouteLoad route = sample.route;
+    if (isHangProbeDue(route)) {
+      hangProbeNanos = updateNanos;
+    }
     setCounted(sample, true);
     shortenUpdateInterval(route.baselineNanos);
     running.add(sample);

@@ -260,10 +260,10 @@ final class GateQueue {
     Sample sample = new Sample(load, nowNanos, getTimeoutNanos(permit), hasDeadline);
     permit.sample = sample;
     load.runningCount++;
-    load.lastStartNanos = nowNanos;
     runningCount++;
     lastStartNanos = permit.lender == null ? nowNanos : lastStartNanos;
     estimator.recordStart(sample);
+    load.lastStartNanos = nowNanos;
   }
 
   private long getTimeoutNanos(GatePermit permit) {

@@ -139,7 +139,7 @@ final class LimitTracker {
       return false;
     }
     wasSaturated = 3 * saturatedUpdateCount > updateCount;
-    routes.forEach(RouteLoad::boundInitialBaseline);
+    routes.forEach(route -> route.boundInitialBaseline(route.round));
     double previousLimit = limit;
     double costRatio = computeCostRatio(routes, /* includesCheapRoutes= */ false);
     double headroom = computeHeadroom(routes);
@@ -234,7 +234,7 @@ final class LimitTracker {
       double costNanos =
           (round.activeNanos + weight * costRatio * route.baselineNanos)
               / (round.successCount + weight);
-      if (route.baselineNanos > 0) {
+      if (route.baselineNanos > 0 && (round.count > 0 || !route.hasInitialBaseline())) {
         route.setBaseline(
             agreesWithBaseline && !route.isCheap
                 ? (costNanos + route.baselineNanos) / 2

@@ -23,6 +23,8 @@ final class LimitTrial {
     UNDECIDED,
     /** Latency fell with the concurrency. */
     OVERLOADED,
+    /** Latency rose and then fell, but too few requests ran at the high concurrency to prove it. */
+    INCONCLUSIVE,
     /** Latency did not fall, or the service keeps up although its concurrency was not lowered. */
     HEALTHY
   }
@@ -34,6 +36,9 @@ final class LimitTrial {
   private static final double MIN_EVIDENCE = 9;
 
   private static final double MIN_EVIDENCE_AFTER_RISE = 6;
+
+  /** With less, a lower mean is the noise of a heavy tail. */
+  private static final double MIN_INCONCLUSIVE_EVIDENCE = 0.7;
 
   /** A queue that is worth a limit makes some route this many times slower than its baseline. */
   private static final double MIN_DELAY_RATIO = 1.5;
@@ -216,11 +221,13 @@ final class LimitTrial {
     List<Sample> settled = selectSettled(low);
     boolean hasFallen = isSlower(high, settled);
     long elapsedNanos = nowNanos - (isEnforced ? low.get(0).startNanos : startNanos);
-    boolean hasEnoughRequests =
-        !hasFallen && settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size());
-    return hasEnoughRequests || elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos
-        ? Verdict.HEALTHY
-        : Verdict.UNDECIDED;
+    boolean hasEnoughRequests = settled.size() >= Math.min(MAX_GROUP_SIZE, 2 * high.size());
+    boolean isOver = elapsedNanos > (hasFallen ? 3 : 1) * MAX_DURATION * latencyNanos;
+    if (isEnforced && hasFallen && evidence > MIN_INCONCLUSIVE_EVIDENCE) {
+      // The earlier group cannot grow, so more requests would add no evidence.
+      return hasEnoughRequests || isOver ? Verdict.INCONCLUSIVE : Verdict.UNDECIDED;
+    }
+    return (hasEnoughRequests && !hasFallen) || isOver ? Verdict.HEALTHY : Verdict.UNDECIDED;
   }
 
   private boolean hasRisenAgain(List<Sample> low, List<Sample> all) {
@@ -269,6 +276,11 @@ final class LimitTrial {
 
   /** Returns the tracker that continues after the verdict {@code OVERLOADED}. */
   LimitTracker createTracker(RouteGroup group, ConcurrencyLimit bounds) {
+    sumByRoute(
+            selectMembers(withinLimit, group).stream()
+                .filter(sample -> sample.outcome != Outcome.PENDING)
+                .toList())
+        .forEach(RouteLoad::boundInitialBaseline);
     double activeNanos = 0;
     double baselineNanos = 1;
     for (Sample sample : selectMembers(before, group)) {

@@ -54,6 +54,9 @@ final class RouteGroup {
   /** Whether the group had no trial, or one in which the service also did not keep up. */
   private boolean isTrialSufficient = true;
 
+  /** Whether some route usually met its timeout when the trial began. After a start, none has. */
+  private boolean hadTimelyRoute;
+
   private boolean isResumed;
   private long saturationNanos;
   private long overloadStartNanos;
@@ -147,6 +150,7 @@ final class RouteGroup {
   void beginTrial(List<Sample> samples, long nowNanos) {
     markCheapRoutes();
     initialDelayNanos = delayNanos;
+    hadTimelyRoute = routes.stream().anyMatch(route -> route.breaker.isUsuallyTimely());
     // A route that is not delayed itself keeps the slots that its throughput needs.
     double usefulCount = sumCostlyRoutes(route -> route.usefulConcurrency);
     int limit = Math.max(count / 2, (int) Math.min(0.7 * count, usefulCount));
@@ -177,9 +181,8 @@ final class RouteGroup {
       // The stall of another route says nothing about a route that may be one of long polls.
       if (trial != null
           && trial.hasStalled()
-          && !route.breaker.isUsuallyTimely()
-          && candidates.stream()
-              .anyMatch(other -> other.group == this && other.breaker.isUsuallyTimely())) {
+          && hadTimelyRoute
+          && !route.breaker.isUsuallyTimely()) {
         setMember(route, false);
         continue;
       }
@@ -195,6 +198,7 @@ final class RouteGroup {
                 && trial != null
                 && (route.group == null
                     || (trial.isDraining()
+                        && 2 * route.peakAgeNanos < route.timeoutNanos
                         && route.successStartNanos - trial.startNanos > -initialDelayNanos / 2));
         boolean isSlower =
             !route.isBackground
@@ -230,11 +234,13 @@ final class RouteGroup {
       long endNanos = Math.min(OVERLOAD_END_NANOS, (saturationNanos - overloadStartNanos) / 4);
       return nowNanos - saturationNanos <= endNanos + 4 * delayNanos;
     }
-    switch (trial.findVerdict(this, nowNanos)) {
+    LimitTrial.Verdict verdict = trial.findVerdict(this, nowNanos);
+    switch (verdict) {
       case UNDECIDED -> {}
-      case OVERLOADED -> {
+      case OVERLOADED, INCONCLUSIVE -> {
         trial.listUnaffectedRoutes(this).forEach(route -> setMember(route, false));
-        isTrialSufficient = trial.getDecision() != Decision.DELAY;
+        isTrialSufficient =
+            verdict == LimitTrial.Verdict.OVERLOADED && trial.getDecision() != Decision.DELAY;
         tracker = trial.createTracker(this, bounds);
         trial = null;
         saturationNanos = nowNanos;

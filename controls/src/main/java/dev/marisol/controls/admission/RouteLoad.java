@@ -230,11 +230,18 @@ final class RouteLoad {
     periodStartNanos = nowNanos;
   }
 
-  /** The first requests of a route may have waited in a queue, which the current round shows. */
-  void boundInitialBaseline() {
-    if (initialSamples != null && round.count > 0 && 2 * round.getMeanNanos() < baselineNanos) {
-      setBaseline(round.getMeanNanos());
+  /**
+   * The first requests of a route may have waited in a queue, which requests under a limit show.
+   */
+  void boundInitialBaseline(Totals limited) {
+    if (initialSamples != null && limited.count > 0 && 2 * limited.getMeanNanos() < baselineNanos) {
+      setBaseline(limited.getMeanNanos());
     }
+  }
+
+  /** Returns whether the baseline is still that of the first requests. */
+  boolean hasInitialBaseline() {
+    return initialSamples != null;
   }
 
   void setBaseline(double newBaselineNanos) {

@@ -27,6 +27,17 @@ class LateDetectionTest {
   }
 
   @Test
+  void keepsTheLimitAfterAnInconclusiveTrial() {
+    SimulatedService service = new SimulatedService(Model.EXPONENTIAL, 325);
+    service.offerLoad(0.7, 10);
+
+    service.slowdownFactor = 10;
+
+    assertThat(service.offerLoad(0.7, 20).answeredCount / 20.0)
+        .isGreaterThan(0.5 * Model.EXPONENTIAL.capacity / 10);
+  }
+
+  @Test
   void rareMissesDoNotTimeOutInAnOverload() {
     SimulatedService service = new SimulatedService(Model.CACHED, 1);
     service.requestsPerMiss = 10;

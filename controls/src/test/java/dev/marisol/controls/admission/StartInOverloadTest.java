@@ -25,4 +25,17 @@ class StartInOverloadTest {
           .isGreaterThan(0.9 * Model.RETROGRADE.capacity);
     }
   }
+
+  /** Each route has only one or two requests at the high concurrency. */
+  @ParameterizedTest
+  @CsvSource({"2, 302", "2, 303", "2, 305", "5, 301", "5, 311", "5, 1000", "5, 1001"})
+  void retrogradeServiceOfManyRoutesRecovers(double loadFactor, long seed) {
+    SimulatedService service = new SimulatedService(Model.RETROGRADE, seed);
+    service.routeCount = 30;
+
+    service.offerLoad(loadFactor, 20);
+
+    assertThat(service.offerLoad(loadFactor, 5).answeredCount / 5.0)
+        .isGreaterThan(0.9 * Model.RETROGRADE.capacity);
+  }
 }
