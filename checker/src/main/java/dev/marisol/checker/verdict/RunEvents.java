@@ -15,8 +15,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,28 +56,23 @@ public record RunEvents(
   /** Reads {@code logs}, which are from distinct runners of one run, in {@link EventLog#ORDER}. */
   public static RunEvents readLogs(List<EventLog> logs) throws IOException {
     RunDescription run = logs.get(0).run();
-    ClusterSamples samples = new ClusterSamples(run);
+    ClusterSamples loggedSamples = new ClusterSamples(run);
     List<Host> recordedHosts = new ArrayList<>();
     long[] lastEventNanos = {0};
     for (EventLog log : logs) {
-      if (log.startNanos() > 0) {
-        addCopies(
-            logs,
-            samples,
-            copy -> copy.host() == log.hostIndex() && copy.sample().timeNanos() < log.startNanos());
-      }
       recordedHosts.add(
           readHost(
               log,
               event -> {
                 lastEventNanos[0] = Math.max(lastEventNanos[0], event.timeNanos());
-                samples.addEvent(event);
+                loggedSamples.addEvent(event);
               }));
     }
     HostOutages outages = new HostOutages(recordedHosts);
-    if (!findEvents(recordedHosts, Event.HostLost.class).isEmpty()) {
-      addCopies(logs, samples, copy -> true);
-    }
+    Set<Integer> replicas =
+        run.hostCount() > 1 ? findMovedOrLostReplicas(run, recordedHosts) : Set.of();
+    ClusterSamples samples =
+        replicas.isEmpty() ? loggedSamples : readSamplesInOrder(logs, replicas);
     List<Host> hosts = recordedHosts.stream().map(outages::filterEvents).toList();
     long endNanos =
         findEvents(hosts, Event.RunEnded.class).stream()
@@ -103,19 +99,30 @@ public record RunEvents(
         outages.findLogProblems(run.hostCount()));
   }
 
-  /** A series takes only those of the {@code selected} copies that follow its last sample. */
-  private static void addCopies(
-      List<EventLog> logs, ClusterSamples samples, Predicate<Event.SampleCopied> selected)
+  private static Set<Integer> findMovedOrLostReplicas(RunDescription run, List<Host> hosts) {
+    return Stream.concat(
+            findEvents(hosts, Event.ReplicaMoved.class).stream().map(Event.ReplicaMoved::node),
+            findEvents(hosts, Event.HostLost.class).stream().flatMap(lost -> lost.nodes().stream()))
+        .filter(node -> run.nodes().get(node).tier() == RunDescription.Tier.STORE)
+        .collect(Collectors.toSet());
+  }
+
+  /** Reads the logs again, and holds only the samples of {@code replicas} in memory meanwhile. */
+  private static ClusterSamples readSamplesInOrder(List<EventLog> logs, Set<Integer> replicas)
       throws IOException {
+    ClusterSamples samples = new ClusterSamples(logs.get(0).run());
+    ReplicaSamples replicaSamples = new ReplicaSamples(replicas);
     for (EventLog log : logs) {
       readHost(
           log,
           event -> {
-            if (event instanceof Event.SampleCopied copy && selected.test(copy)) {
-              samples.addEvent(copy.sample());
+            if (!replicaSamples.keepSample(log.hostIndex(), event)) {
+              samples.addEvent(event);
             }
           });
     }
+    replicaSamples.addSamplesTo(samples);
+    return samples;
   }
 
   private static Host readHost(EventLog log, Consumer<Event> listener) throws IOException {

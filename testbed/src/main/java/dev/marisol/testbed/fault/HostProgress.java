@@ -30,9 +30,13 @@ public record HostProgress(
     requireNonNull(counts, "counts");
   }
 
+  public boolean isRecentAt(long currentSecond) {
+    return second >= currentSecond - MAX_DELAY_SECONDS;
+  }
+
   /** Adds {@code other}, or only its totals if it has stopped reporting. */
   public HostProgress add(HostProgress other) {
-    HostProgress recent = other.second >= second - MAX_DELAY_SECONDS ? other : NONE;
+    HostProgress recent = other.isRecentAt(second) ? other : NONE;
     return new HostProgress(
         second,
         totals.add(other.totals),

@@ -74,8 +74,11 @@ final class MeasuredPeriod {
     context.load().startMeasuring(originNanos);
     CompletableFuture<Duration> triggerEnd =
         waitForEnd(
-            "trigger-end", runAll(scenario.faults(), this::runFault), scenario.getTriggerEnd());
-    CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
+            "trigger-end",
+            timeCompletion(runAll(scenario.faults(), this::runFault)),
+            scenario.getTriggerEnd());
+    CompletableFuture<Long> actionsEnded =
+        timeCompletion(runAll(scenario.actions(), this::runAction));
     return triggerEnd
         .thenCompose(time -> finishActions(actionsEnded, time))
         .thenCompose(
@@ -117,14 +120,15 @@ final class MeasuredPeriod {
 
   /** Completes with the end of the trigger or of the last action, whichever is later. */
   private CompletableFuture<Duration> finishActions(
-      CompletableFuture<Void> actionsEnded, Duration triggerEnd) {
-    CompletableFuture<Void> allEnded = actionsEnded;
+      CompletableFuture<Long> actionsEnded, Duration triggerEnd) {
+    CompletableFuture<Long> allEnded = actionsEnded;
     Duration scheduledEnd = triggerEnd;
     if (controls.equals(ControlSet.RESCUE)) {
       scheduledEnd = triggerEnd.plus(RESCUE_DELAY);
       Action rescue = new Action.SetControls(scheduledEnd, ControlSet.ON);
       allEnded =
-          CompletableFuture.allOf(actionsEnded, runAction(scenario.actions().size(), rescue));
+          timeCompletion(
+              CompletableFuture.allOf(actionsEnded, runAction(scenario.actions().size(), rescue)));
     }
     return waitForEnd("actions-end", allEnded, scenario.getRecoveryWindowStart(scheduledEnd));
   }
@@ -134,7 +138,7 @@ final class MeasuredPeriod {
    * without failing: the checker finds it missing from the event log.
    */
   private CompletableFuture<Duration> waitForEnd(
-      String key, CompletableFuture<Void> confirmation, Duration scheduledEnd) {
+      String key, CompletableFuture<Long> confirmation, Duration scheduledEnd) {
     Duration timeout =
         scenario.service() == null
             ? REMOVAL_TIMEOUT
@@ -146,8 +150,15 @@ final class MeasuredPeriod {
                     .hosts()
                     .agreeOnMaximum(
                         key,
-                        Math.max(scheduledEnd.toNanos(), context.recorder().getElapsedNanos())))
+                        Math.max(
+                            scheduledEnd.toNanos(),
+                            confirmation.getNow(context.recorder().getElapsedNanos()))))
         .thenApply(Duration::ofNanos);
+  }
+
+  /** An agreement can wait long for a lost host, and that wait must not count as part of an end. */
+  private CompletableFuture<Long> timeCompletion(CompletableFuture<Void> future) {
+    return future.thenApply(done -> context.recorder().getElapsedNanos());
   }
 
   private static <T> CompletableFuture<Void> runAll(

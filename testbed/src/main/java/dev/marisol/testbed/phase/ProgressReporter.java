@@ -12,6 +12,7 @@ import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reports the live figures of the whole chain once per second of the measured period. */
@@ -97,8 +98,13 @@ final class ProgressReporter {
   }
 
   private void publishProgress(HostProgress own, List<String> activeFaults) {
-    HostProgress chain =
-        context.hosts().listOtherProgress().stream().reduce(own, HostProgress::add);
+    List<HostProgress> others = context.hosts().listOtherProgress();
+    HostProgress chain = others.stream().reduce(own, HostProgress::add);
+    long silentCount = others.stream().filter(other -> !other.isRecentAt(own.second())).count();
+    List<String> faults = new ArrayList<>(activeFaults);
+    if (silentCount > 0) {
+      faults.add(silentCount + (silentCount == 1 ? " host is silent" : " hosts are silent"));
+    }
     LoadCounts counts = chain.counts();
     listener.onProgress(
         new RunProgress(
@@ -109,6 +115,6 @@ final class ProgressReporter {
             chain.hitCount() / (chain.hitCount() + chain.missCount()),
             Math.min(1, chain.storeBusySeconds() / shardCount),
             chain.totals().lostCount(),
-            activeFaults));
+            faults));
   }
 }
