@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule of docs/promises.md for one set of node samples. A fault counts only if it lay on the
@@ -88,9 +89,50 @@ final class ExemptionRule {
     if (refused && attempt.getRoundTripNanos() <= BOUND_NANOS) {
       return Timeliness.PROMPT;
     }
-    if (effects.isEmpty()) {
-      return Timeliness.LATE;
+    if (!dependsOnPaths(attempt, refused)) {
+      FaultEffect silencer = metSilentGateway ? findGatewaySilencer(attempt) : null;
+      if (silencer == null) {
+        return Timeliness.LATE;
+      }
+      // The gateway is on every path.
+      long addedNanos = silencer.getAddedNanos(attempt, 1);
+      if (silencer.fault.fromNodes().isEmpty()
+          && addedNanos > 0
+          && 2 * addedNanos >= attempt.getRoundTripNanos()) {
+        return Timeliness.EXEMPT;
+      }
     }
+    return judgePaths(attempt, booking, refused, metSilentGateway);
+  }
+
+  /**
+   * Returns false if only a silent gateway can excuse the failure. That holds for most failures
+   * during a long fault, and saves a walk over the path through each booking node.
+   */
+  private boolean dependsOnPaths(Attempt attempt, boolean refused) {
+    for (FaultEffect effect : effects) {
+      if (effect.isRejoining(attempt)
+          || (effect.getOverlapNanos(attempt) > 0
+              && (effect.isInExemptInterval(attempt)
+                  || (refused && effect.fault.type() == FaultType.DELAY)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable FaultEffect findGatewaySilencer(Attempt attempt) {
+    int gateway = layout.getGateway(attempt);
+    for (FaultEffect effect : effects) {
+      if (effect.scope.isTarget(gateway) && makesGatewayUnresponsive(effect, gateway, attempt)) {
+        return effect;
+      }
+    }
+    return null;
+  }
+
+  private Timeliness judgePaths(
+      Attempt attempt, boolean booking, boolean refused, boolean metSilentGateway) {
     AttemptPaths paths = new AttemptPaths(attempt, refused, layout, run.riderTimeoutNanos());
     List<FaultEffect> undetected = new ArrayList<>();
     for (FaultEffect effect : effects) {

@@ -7,13 +7,11 @@ import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.samples.NodePresence;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class SilentGateways {
   private final List<Integer> gateways;
   private final NodePresence presence;
-  private final List<Fault> gatewayFaults;
-  private final List<Fault> silencingFaults;
-  private final Map<Long, List<Attempt>> silencedAttemptsByRequest = new HashMap<>();
+  private final boolean hasSilencingFault;
+
+  /** By gateway, the faults that silence it, and those that silence or stop it. */
+  private final List<List<Fault>> silencingFaults;
+
+  private final List<List<Fault>> stoppingFaults;
+  private final Long2ObjectOpenHashMap<List<Attempt>> silencedAttemptsByRequest =
+      new Long2ObjectOpenHashMap<>();
 
   /** The open requests of which a hedge or a retry has ended. */
-  private final Set<Long> repeatedRequests = new HashSet<>();
+  private final LongOpenHashSet repeatedRequests = new LongOpenHashSet();
 
   /** Whether the controls decide what riders do, and riders have a second attempt. */
   private final boolean couldHedge;
@@ -46,9 +49,26 @@ final class SilentGateways {
     couldHedge = run.cooperativeRiders() && scenario != null && scenario.riderRetryCount() > 0;
     ridersHedge = scenario != null && scenario.ridersHedge();
     gateways = run.findNodes(RunDescription.Tier.GATEWAY);
-    gatewayFaults =
-        faults.stream().filter(fault -> !Collections.disjoint(fault.nodes(), gateways)).toList();
-    silencingFaults = gatewayFaults.stream().filter(fault -> silencesTargets(fault, run)).toList();
+    silencingFaults = groupByGateway(faults, fault -> silencesTargets(fault, run));
+    stoppingFaults =
+        groupByGateway(faults, fault -> fault.type().stopsProcess() || silencesTargets(fault, run));
+    hasSilencingFault = silencingFaults.stream().anyMatch(own -> !own.isEmpty());
+  }
+
+  private List<List<Fault>> groupByGateway(List<Fault> faults, Predicate<Fault> condition) {
+    List<Fault> selected = faults.stream().filter(condition).toList();
+    return gateways.stream()
+        .map(gateway -> selected.stream().filter(fault -> fault.nodes().contains(gateway)).toList())
+        .toList();
+  }
+
+  private static boolean anyOverlaps(List<Fault> faults, long fromNanos, long toNanos) {
+    for (int index = 0; index < faults.size(); index++) {
+      if (faults.get(index).overlaps(fromNanos, toNanos)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The kernel refuses connections to a dead process, unless its whole host is lost. */
@@ -66,15 +86,12 @@ final class SilentGateways {
 
   /** Records {@code attempt}, and returns whether it unavoidably went to a silent gateway. */
   boolean addAttempt(Attempt attempt) {
-    if (silencingFaults.isEmpty()) {
+    if (!hasSilencingFault) {
       return false;
     }
     boolean isUnavoidable = false;
-    if (silencingFaults.stream()
-        .anyMatch(
-            fault ->
-                fault.overlaps(attempt.sendNanos(), attempt.sendNanos())
-                    && fault.nodes().contains(gateways.get(attempt.gateway())))) {
+    if (anyOverlaps(
+        silencingFaults.get(attempt.gateway()), attempt.sendNanos(), attempt.sendNanos())) {
       List<Attempt> silenced =
           silencedAttemptsByRequest.computeIfAbsent(attempt.requestId(), id -> new ArrayList<>());
       // A hedge can end, and so be recorded, before the attempt that preceded it.
@@ -102,20 +119,19 @@ final class SilentGateways {
   }
 
   private boolean hadUntriedGateway(Attempt attempt) {
-    List<Integer> present = presence.filterPresent(gateways, attempt.sendNanos());
-    long stoppedCount =
-        gatewayFaults.stream()
-            .filter(fault -> fault.type().stopsProcess() || silencingFaults.contains(fault))
-            .filter(
-                fault ->
-                    fault.overlaps(
-                        attempt.arrivalNanos() - ShedExemptions.RECONNECT_NANOS,
-                        attempt.sendNanos()))
-            .flatMap(fault -> fault.nodes().stream())
-            .filter(present::contains)
-            .distinct()
-            .count();
     // One of the earlier attempts, if it had any, went to the silent gateway.
-    return Math.max(0, attempt.attemptIndex() - 1) < present.size() - stoppedCount;
+    int triedCount = Math.max(0, attempt.attemptIndex() - 1);
+    long sendNanos = attempt.sendNanos();
+    int runningCount = 0;
+    for (int index = 0; index < gateways.size() && runningCount <= triedCount; index++) {
+      if (presence.isPresent(gateways.get(index), sendNanos, sendNanos)
+          && !anyOverlaps(
+              stoppingFaults.get(index),
+              attempt.arrivalNanos() - ShedExemptions.RECONNECT_NANOS,
+              sendNanos)) {
+        runningCount++;
+      }
+    }
+    return runningCount > triedCount;
   }
 }
