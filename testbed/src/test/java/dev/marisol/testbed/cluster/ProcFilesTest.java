@@ -4,11 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class ProcFilesTest {
+  @Test
+  void parsesPacketsAndSegments() {
+    List<String> deviceLines =
+        List.of(
+            "Inter-|   Receive |  Transmit", "  eth0:123456789 20 0 0 0 0 0 0 999 3 0 0 0 0 0 0");
+    List<String> snmpLines =
+        List.of("Udp: OutSegs", "Tcp: MaxConn OutSegs RetransSegs", "Tcp: -1 40 5");
+
+    assertThat(ProcFiles.parseNetworkCounts(deviceLines, snmpLines))
+        .isEqualTo(new ProcFiles.NetworkCounts(Map.of("eth0", 23L), 40, 5));
+  }
+
   @Test
   void parsesCoreList() {
     assertThat(ProcFiles.parseCoreList("0-2,5,8-9").stream()).containsExactly(0, 1, 2, 5, 8, 9);

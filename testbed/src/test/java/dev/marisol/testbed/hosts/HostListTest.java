@@ -194,6 +194,44 @@ class HostListTest {
         .hasMessageContaining("NAME@ZONE");
   }
 
+  @Test
+  void givesLoadHostsEveryGeneratorAndNeitherANodeNorARepair() {
+    Topology topology = new Topology(4, 4, 4, 2, 3);
+    HostList nodeHosts = createList(List.of("a@x", "b@y", "c@z"), 10000);
+    HostList hosts = nodeHosts.withLoadHosts(List.of("g", "h"));
+
+    assertThat(hosts.assignNodes(topology)).isEqualTo(nodeHosts.assignNodes(topology));
+    assertThat(IntStream.range(0, 5).filter(hosts::runsGenerators)).containsExactly(3, 4);
+    assertThat(IntStream.range(0, 5).map(hosts::getHostOfRank)).containsExactly(3, 4, 0, 1, 2);
+    assertThat(hosts.createRepairSettings(topology, null).zones()).containsExactly("x", "y", "z");
+    assertThat(hosts.withLocalIndex(3).createRepairSettings(topology, null).delay()).isNull();
+    assertThatThrownBy(() -> nodeHosts.withLoadHosts(List.of("g@x")))
+        .hasMessageContaining("--load-hosts must have names without a zone");
+    assertThatThrownBy(
+            () ->
+                createList(List.of("a", "b"), 10000)
+                    .withLoadHosts(List.of("g"))
+                    .checkTopology(topology))
+        .hasMessageContaining("topology.replicas = 3, got 2");
+  }
+
+  @Test
+  void findsTheOneEntryWithALocalAddress() {
+    // No interface has a multicast address.
+    assertThat(
+            HostAddressCheck.findLocalIndex(
+                createList(List.of("224.0.0.1", "127.0.0.1", "224.0.0.2"), 10000)))
+        .isEqualTo(1);
+    assertThatThrownBy(
+            () -> HostAddressCheck.findLocalIndex(createList(List.of("224.0.0.1"), 10000)))
+        .hasMessageContaining("got none of [224.0.0.1]; give --host-index");
+    assertThatThrownBy(
+            () ->
+                HostAddressCheck.findLocalIndex(
+                    createList(List.of("127.0.0.1", "127.0.0.2"), 10000)))
+        .hasMessageContaining("got host 0 (127.0.0.1), host 1 (127.0.0.2)");
+  }
+
   private static HostList createList(List<String> names, int basePort) {
     return HostList.parseEntries(names, 0, 1, basePort, "0.0.0.0", TOKEN);
   }
