@@ -78,5 +78,9 @@ public enum Figure {
   /** Journeys that finished or found their train sold out, by their end. */
   COMPLETED_JOURNEY_RATE,
   /** The goodput of the unwelcome populations, which every other goodput and latency leaves out. */
-  UNWELCOME_GOODPUT
+  UNWELCOME_GOODPUT,
+  /** Those of {@link #GATEWAY_ANSWER_RATE} that took no longer than the riders' timeout. */
+  GATEWAY_TIMELY_ANSWER_RATE,
+  /** The other answers, and the failures. */
+  GATEWAY_LOSS_RATE
 }

@@ -91,6 +91,9 @@ public final class NodeFigures {
         samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_FAILURE_NANOS, interval);
     figures.put(Figure.GATEWAY_ANSWER_RATE, answers);
     figures.put(Figure.GATEWAY_FAILURE_RATE, failures);
+    double lateAnswers = samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_LATE_ANSWERS, interval);
+    figures.put(Figure.GATEWAY_TIMELY_ANSWER_RATE, answers - lateAnswers);
+    figures.put(Figure.GATEWAY_LOSS_RATE, failures + lateAnswers);
     figures.put(
         Figure.GATEWAY_INVALID_RATE,
         samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_INVALID_REQUESTS, interval));

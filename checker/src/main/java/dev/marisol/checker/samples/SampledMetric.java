@@ -13,6 +13,7 @@ public enum SampledMetric {
   MEASURED_CAPACITY(false),
   RIDER_ANSWERS(true),
   RIDER_ANSWER_NANOS(true),
+  RIDER_LATE_ANSWERS(true),
   RIDER_FAILURES(true),
   RIDER_FAILURE_NANOS(true),
   RIDER_INVALID_REQUESTS(true),

@@ -266,9 +266,11 @@ public final class GatewayService implements Service, CacheHolder {
   private void countReply(Message reply, long startNanos) {
     boolean failed = reply instanceof Refusal;
     metrics.increment(failed ? Metric.RIDER_FAILURES : Metric.RIDER_ANSWERS);
-    metrics.add(
-        failed ? Metric.RIDER_FAILURE_NANOS : Metric.RIDER_ANSWER_NANOS,
-        loop.nanoTime() - startNanos);
+    long latencyNanos = loop.nanoTime() - startNanos;
+    metrics.add(failed ? Metric.RIDER_FAILURE_NANOS : Metric.RIDER_ANSWER_NANOS, latencyNanos);
+    if (!failed && latencyNanos > settings.riderTimeoutNanos()) {
+      metrics.increment(Metric.RIDER_LATE_ANSWERS);
+    }
   }
 
   /** The rider adds its own round trip to the age, so the time spent here counts as well. */

@@ -21,6 +21,7 @@ public enum Metric {
 
   RIDER_ANSWERS(Kind.COUNTER, "Rider requests that a gateway answered."),
   RIDER_ANSWER_NANOS(Kind.COUNTER, "Total time that a gateway took for its answers."),
+  RIDER_LATE_ANSWERS(Kind.COUNTER, "Answers for which a gateway took longer than rider.timeout."),
   RIDER_FAILURES(Kind.COUNTER, "Rider requests to which a gateway replied with 503 or 504."),
   RIDER_FAILURE_NANOS(Kind.COUNTER, "Total time that a gateway took for its failures."),
 

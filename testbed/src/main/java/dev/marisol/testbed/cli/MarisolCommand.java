@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FaultCommand.class,
       ControlsCommand.class,
       ScaleCommand.class,
+      LoadCommand.class,
       StatusCommand.class,
       RetireCommand.class,
       BackupCommand.class,

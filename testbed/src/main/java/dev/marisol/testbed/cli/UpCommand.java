@@ -13,11 +13,13 @@ import dev.marisol.testbed.up.ClusterData;
 import dev.marisol.testbed.up.DataLayout;
 import dev.marisol.testbed.up.InteractiveCluster;
 import dev.marisol.testbed.up.LiveScaling;
+import dev.marisol.testbed.up.LoadRate;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "up",
     description =
-        "Starts the chain with no load and no faults, for curl, k6 or wrk, until Ctrl-C. Writes"
+        "Starts the chain with no faults, for curl, k6, wrk or its own --load, until Ctrl-C. Writes"
             + " DIR/cluster.json once it serves. The same DIR again reopens the same bookings, and"
             + " the DESTINATION of marisol backup restores its bookings.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  marisol up --output demo",
-      "  marisol up --controls off --scale 0.2 --output demo"
+      "  marisol up --controls off --load 100%% --output collapse"
     })
 final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -51,6 +53,14 @@ final class UpCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "off, on, or another entry that run accepts. Default: on.")
   private ControlSet controls = ControlSet.ON;
+
+  @Option(
+      names = "--load",
+      paramLabel = "RATE",
+      description =
+          "Sends the scenario's riders, who book real seats: requests/s, or a percentage of the"
+              + " scenario's rate. A new chain is first warmed up. Default: no load.")
+  private @Nullable String load;
 
   @Mixin private OutputOption output = new OutputOption();
 
@@ -85,7 +95,13 @@ final class UpCommand implements Callable<Integer> {
         hostOptions == null
             ? null
             : hostOptions.createHostList(spec.commandLine(), scenario.topology(), addedHosts);
-    new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
+    OptionalDouble initialLoad =
+        load == null
+            ? OptionalDouble.empty()
+            : OptionalDouble.of(LoadRate.parseRate(load, scenario));
+    new InteractiveCluster(
+            scenario, controls, initialLoad, hosts, output.createDirectory("up"), out)
+        .serve();
     return ExitStatus.EXPECTED;
   }
 

@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code cluster.json}.
  *
  * @param gateways the base URL of each gateway's rider API
+ * @param pageUrl the read-only live page of {@code marisol up}; null in a run
  * @param nodes the nodes of this host
  */
-public record ClusterFile(int formatVersion, List<String> gateways, List<Node> nodes) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ClusterFile(
+    int formatVersion, List<String> gateways, @Nullable String pageUrl, List<Node> nodes) {
   public static final String FILE_NAME = "cluster.json";
   static final int FORMAT_VERSION = 1;
 

@@ -73,6 +73,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private boolean hasLaunchedNodes;
   private volatile boolean hasClusterFile;
   private volatile @Nullable MarkRecorder markRecorder;
+  private volatile @Nullable String pageUrl;
   private volatile KeyRouter router;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
@@ -184,6 +185,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     return new TreeMap<>(failuresByNode);
   }
 
+  /** Sets the URL of the live page, for every later {@code cluster.json}. Thread-safe. */
+  public void setPageUrl(String url) {
+    pageUrl = url;
+  }
+
   /** Writes {@code cluster.json}. Blocks, and is thread-safe. */
   public synchronized void writeClusterFile() throws IOException {
     Set<Integer> servingNodes = listServingNodes();
@@ -191,6 +197,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         new ClusterFile(
             ClusterFile.FORMAT_VERSION,
             layout.listGatewayUrls(router),
+            pageUrl,
             getPids().entrySet().stream()
                 .filter(entry -> servingNodes.contains(entry.getKey()))
                 .map(entry -> describeNode(entry.getKey(), entry.getValue()))

@@ -2,6 +2,7 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.node.process.NodeAddress;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -13,6 +14,7 @@ import dev.marisol.testbed.load.GeneratorMain;
 import dev.marisol.testbed.load.GeneratorProtocol;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.RiderSample;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.ResourceEstimate;
@@ -20,12 +22,16 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.service.ServiceUnderTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The load generators of this host as real processes. Confined to the group's event loop. */
 final class ProcessLoad implements LoadControl {
@@ -35,16 +41,19 @@ final class ProcessLoad implements LoadControl {
   private final ProcessGroup group;
   private final Scenario scenario;
   private final ClusterLayout layout;
+  private final List<NodeAddress> gateways;
   private final List<ChildProcess> generators = new ArrayList<>();
   private final Map<Integer, GeneratorEvent.Progress> progressByGenerator = new HashMap<>();
   private final Map<Integer, Long> skippedCountsByGenerator = new HashMap<>();
 
   private final CompletableFuture<Long> end = new CompletableFuture<>();
+  private Consumer<RiderSample> sampleSink = sample -> {};
 
   ProcessLoad(ProcessGroup group, Scenario scenario, ClusterLayout layout) {
     this.group = group;
     this.scenario = scenario;
     this.layout = layout;
+    gateways = listGateways();
   }
 
   /**
@@ -61,16 +70,44 @@ final class ProcessLoad implements LoadControl {
     return Futures.runAll(
         layout.listLocalGenerators(generatorCount),
         index ->
+            startGenerator(controls, new KeyPartition(index, generatorCount), runDirectory, null));
+  }
+
+  /** Starts the generators of a live chain. They send all keys, whichever hosts the chain has. */
+  CompletableFuture<Void> startLiveGenerators(ControlSet controls, Consumer<RiderSample> sink) {
+    sampleSink = sink;
+    // A live chain can be switched off and collapse at any time.
+    int generatorCount = KeyPartition.countGenerators(scenario, ControlSet.OFF);
+    Map<Tier, Integer> slotCounts =
+        Arrays.stream(Tier.values())
+            .collect(Collectors.toMap(tier -> tier, scenario.topology()::countSlots));
+    return Futures.runAll(
+        IntStream.range(0, generatorCount).boxed().toList(),
+        index ->
             startGenerator(
-                new GeneratorLaunch(
-                    scenario.yaml(),
-                    controls,
-                    new KeyPartition(index, generatorCount),
-                    scenario.topology().listSlots(Tier.GATEWAY).stream()
-                        .map(layout.addresses()::get)
-                        .toList(),
-                    ShadowTrains.deriveFrom(layout.token()),
-                    runDirectory.toAbsolutePath().toString())));
+                controls,
+                new KeyPartition(index, generatorCount),
+                group.getDirectory().getPath(),
+                slotCounts));
+  }
+
+  boolean hasFailedGenerator() {
+    return generators.stream().anyMatch(generator -> generator.findFailure().isPresent());
+  }
+
+  /** Returns whether every gateway has the address that the generators were given. */
+  boolean knowsGateways() {
+    return gateways.equals(listGateways());
+  }
+
+  void killGenerators() {
+    generators.forEach(generator -> generator.kill(() -> {}));
+  }
+
+  private List<NodeAddress> listGateways() {
+    return scenario.topology().listSlots(Tier.GATEWAY).stream()
+        .map(layout.addresses()::get)
+        .toList();
   }
 
   @Override
@@ -130,7 +167,20 @@ final class ProcessLoad implements LoadControl {
     sendCommand(new GeneratorCommand.ReadBack(), onDone);
   }
 
-  private CompletableFuture<Void> startGenerator(GeneratorLaunch launch) {
+  private CompletableFuture<Void> startGenerator(
+      ControlSet controls,
+      KeyPartition partition,
+      Path runDirectory,
+      @Nullable Map<Tier, Integer> liveSlotCounts) {
+    GeneratorLaunch launch =
+        new GeneratorLaunch(
+            scenario.yaml(),
+            controls,
+            partition,
+            gateways,
+            ShadowTrains.deriveFrom(layout.token()),
+            runDirectory.toAbsolutePath().toString(),
+            liveSlotCounts);
     int index = launch.partition().generatorIndex();
     ChildProcess generator =
         group.startProcess(
@@ -150,6 +200,8 @@ final class ProcessLoad implements LoadControl {
         event -> {
           if (event instanceof GeneratorEvent.Progress progress) {
             progressByGenerator.put(index, progress);
+          } else if (event instanceof RiderSample sample) {
+            sampleSink.accept(sample);
           } else {
             if (event instanceof GeneratorEvent.Confirmed confirmed) {
               skippedCountsByGenerator.put(index, confirmed.skippedCount());
@@ -168,7 +220,7 @@ final class ProcessLoad implements LoadControl {
         && scenario.workload().rateProfile().getMaxRate() >= MIN_LARGE_COLLAPSE_RATE;
   }
 
-  private void sendCommand(GeneratorCommand command, Runnable onConfirmed) {
+  void sendCommand(GeneratorCommand command, Runnable onConfirmed) {
     String line = GeneratorProtocol.COMMANDS.encode(command);
     var unused =
         Futures.runAll(generators, child -> Futures.call(onDone -> child.sendLine(line, onDone)))

@@ -19,6 +19,15 @@ public sealed interface GeneratorCommand {
    */
   record SetMembership(ChainMembership membership) implements GeneratorCommand {}
 
+  /**
+   * Sets the load of a live chain, over all generators. Confirmed at once.
+   *
+   * @param seed also makes the booking ids unique
+   * @param originNanos the start of second 0 of each {@link RiderSample}
+   */
+  record SetRate(double requestsPerSecond, long seed, long originNanos)
+      implements GeneratorCommand {}
+
   /** See {@link LoadGenerator#stopAt}. Confirmed when no request is open. */
   record StopAt(long endNanos) implements GeneratorCommand {}
 

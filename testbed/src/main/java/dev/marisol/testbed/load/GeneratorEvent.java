@@ -3,7 +3,8 @@ package dev.marisol.testbed.load;
 import java.util.Map;
 
 /** A line from a generator to the runner. Logs go to standard error. */
-public sealed interface GeneratorEvent {
+public sealed interface GeneratorEvent
+    permits GeneratorEvent.Ready, GeneratorEvent.Confirmed, GeneratorEvent.Progress, RiderSample {
   /** The generator takes commands. It is the first event. */
   record Ready() implements GeneratorEvent {}
 

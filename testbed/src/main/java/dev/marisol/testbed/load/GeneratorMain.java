@@ -12,6 +12,7 @@ import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.BufferedReader;
@@ -51,6 +52,7 @@ public final class GeneratorMain {
   private static final class RiderLoop {
     final NettyEventLoop loop;
     final LoadGenerator generator;
+    final LiveRiders liveRiders;
 
     /** Null for the chain. */
     final @Nullable ServiceMonitor monitor;
@@ -59,7 +61,12 @@ public final class GeneratorMain {
     volatile LoadCounts counts = LoadCounts.NONE;
     volatile long skippedCount;
 
-    RiderLoop(NettyEventLoop loop, LoadGenerator generator, @Nullable ServiceMonitor monitor) {
+    RiderLoop(
+        NettyEventLoop loop,
+        LoadGenerator generator,
+        @Nullable ServiceMonitor monitor,
+        LiveRiders liveRiders) {
+      this.liveRiders = liveRiders;
       this.monitor = monitor;
       this.loop = loop;
       this.generator = generator;
@@ -73,13 +80,20 @@ public final class GeneratorMain {
   }
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
-    Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
+    Scenario stated = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
+    Map<Tier, Integer> liveSlotCounts = launch.liveSlotCounts();
+    Scenario scenario =
+        liveSlotCounts == null
+            ? stated
+            : stated.withSpares(tier -> liveSlotCounts.getOrDefault(tier, 0));
     Path historyFile =
         RiderHistoryFormat.resolveFile(
             Path.of(launch.runDirectory()), launch.partition().generatorIndex());
     RiderHistoryWriter history =
         new RiderHistoryWriter(
-            new BackgroundOutputStream(Files.newOutputStream(historyFile), "history"));
+            liveSlotCounts == null
+                ? new BackgroundOutputStream(Files.newOutputStream(historyFile), "history")
+                : OutputStream.nullOutputStream());
     int loopCount = launch.partition().countLoops(scenario, launch.controls());
     for (int index = 0; index < loopCount; index++) {
       NettyEventLoop loop =
@@ -101,7 +115,9 @@ public final class GeneratorMain {
               launch.partition(),
               new LoopShare(index, loopCount),
               history);
-      loops.add(new RiderLoop(loop, generator, monitor));
+      loops.add(
+          new RiderLoop(
+              loop, generator, monitor, new LiveRiders(loop, generator, this::sendEvent)));
     }
   }
 
@@ -186,6 +202,9 @@ public final class GeneratorMain {
     } else if (command instanceof GeneratorCommand.Measure measure) {
       Optional.ofNullable(riders.monitor).ifPresent(ServiceMonitor::clearFailureCounts);
       generator.startMeasuring(measure.originNanos());
+      confirm.run();
+    } else if (command instanceof GeneratorCommand.SetRate change) {
+      riders.liveRiders.setRate(change);
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);

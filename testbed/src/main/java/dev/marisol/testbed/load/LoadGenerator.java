@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +168,27 @@ public final class LoadGenerator {
     measuredPeriod =
         new LoadPeriod(context, measuredArrivals, measuredScript, history, originNanos);
     measuredPeriod.start(CAPACITY_POLL_NANOS);
+  }
+
+  /**
+   * Starts an unrecorded period of a live chain's load at a constant rate, on the real trains.
+   *
+   * @param latencyListener gets the nanoseconds that each timely answer to a welcome rider took
+   */
+  LoadPeriod startLivePeriod(double requestsPerSecond, long seed, LongConsumer latencyListener) {
+    PeriodArrivals arrivals =
+        PeriodArrivals.create(
+            sources,
+            OfferedLoad.fromConstantRate(requestsPerSecond),
+            seed,
+            ChronoUnit.FOREVER.getDuration(),
+            EarlyStarts.RESUMED);
+    JourneyScript script = RequestFactory.createLive(scenario, seed);
+    LoadPeriod period =
+        new LoadPeriod(context, arrivals, script, openNullHistory(), loop.nanoTime());
+    period.makeEndless(latencyListener);
+    period.start(CAPACITY_POLL_NANOS);
+    return period;
   }
 
   /** Ends the arrivals at {@code endNanos}. {@code onFinished} runs when no request is open. */

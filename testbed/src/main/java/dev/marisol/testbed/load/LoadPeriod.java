@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class LoadPeriod {
   private final boolean pollsCapacity;
   private long maxOpenRequestCount = Long.MAX_VALUE;
   private long skippedCount;
+  private boolean keepsBookings = true;
 
   LoadPeriod(
       Context context,
@@ -130,6 +132,23 @@ final class LoadPeriod {
     maxOpenRequestCount = maxCount;
   }
 
+  /**
+   * Prepares the period of a live chain, which may last for days. It keeps no booking for a
+   * read-back, and passes the latency of each timely answer to a welcome rider on instead.
+   */
+  void makeEndless(LongConsumer latencyListener) {
+    keepsBookings = false;
+    for (int index = 0; index < clients.length; index++) {
+      if (!isUnwelcome(index)) {
+        clients[index].setLatencyListener(latencyListener);
+      }
+    }
+  }
+
+  private boolean isUnwelcome(int population) {
+    return !populations.isEmpty() && populations.get(population).unwelcome();
+  }
+
   long getSkippedCount() {
     return skippedCount;
   }
@@ -138,8 +157,7 @@ final class LoadPeriod {
     LoadCounts sum = LoadCounts.NONE;
     for (int index = 0; index < clients.length; index++) {
       LoadCounts counts = clients[index].getCounts();
-      boolean isUnwelcome = !populations.isEmpty() && populations.get(index).unwelcome();
-      sum = sum.add(isUnwelcome ? counts.removeOutcomes() : counts);
+      sum = sum.add(isUnwelcome(index) ? counts.removeOutcomes() : counts);
     }
     return sum;
   }
@@ -168,7 +186,9 @@ final class LoadPeriod {
           observer);
     } else {
       clients[population].sendRequest(request, message, observer);
-      readBack.onArrival(request);
+      if (keepsBookings) {
+        readBack.onArrival(request);
+      }
     }
   }
 

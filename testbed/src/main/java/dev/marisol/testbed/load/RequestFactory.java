@@ -24,6 +24,15 @@ record RequestFactory(int keyOffset, int keyCount, Cells cells, String bookingId
         0, scenario.inventory().countKeys(), new Cells(scenario.topology()), "r");
   }
 
+  /** Creates the requests of one period of a live chain's load; {@code seed} must be unique. */
+  static RequestFactory createLive(Scenario scenario, long seed) {
+    return new RequestFactory(
+        0,
+        scenario.inventory().countKeys(),
+        new Cells(scenario.topology()),
+        "load-" + Long.toHexString(seed) + "-");
+  }
+
   static RequestFactory createWarmUp(Scenario scenario, int warmUpNumber) {
     int keyCount = scenario.inventory().countKeys();
     return new RequestFactory(

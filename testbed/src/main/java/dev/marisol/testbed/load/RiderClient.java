@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class RiderClient {
   private final FixedDelayQueue hedges;
   private final FixedDelayQueue retries;
 
+  private @Nullable LongConsumer latencyListener;
   private boolean retrying = true;
   private long periodEndNanos = Long.MAX_VALUE;
   private int openRequestCount;
@@ -102,6 +104,11 @@ final class RiderClient {
    */
   void setPeriodEnd(long endNanos) {
     periodEndNanos = endNanos;
+  }
+
+  /** Passes the latency in nanoseconds of each timely answer to {@code listener}. */
+  void setLatencyListener(LongConsumer listener) {
+    latencyListener = listener;
   }
 
   /** Sends no further retry or hedge. */
@@ -218,6 +225,9 @@ final class RiderClient {
       if (attempt.outcome().isAnswer() && slackNanos >= 0) {
         counted = true;
         answeredCount++;
+        if (latencyListener != null) {
+          latencyListener.accept(attempt.endNanos() - attempt.arrivalNanos());
+        }
       } else if (waitlisted) {
         // The rider will return, so the request is neither answered nor lost.
         counted = attempt.last();

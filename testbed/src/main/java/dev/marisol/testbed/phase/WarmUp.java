@@ -9,16 +9,20 @@ import java.util.concurrent.CompletableFuture;
 /** Sends traffic to the shadow trains, and leaves the chain idle and at its normal speed. */
 record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, QueueDrain drain) {
   CompletableFuture<Void> runSteps(List<WarmUpStep> steps) {
+    return sendSteps(steps)
+        .thenCompose(done -> enableShadowTrains(false))
+        .thenCompose(done -> nodes.setSlowdown(1));
+  }
+
+  /** Leaves the gateways with the shadow trains enabled, and the nodes at the last step's speed. */
+  CompletableFuture<Void> sendSteps(List<WarmUpStep> steps) {
     CompletableFuture<Void> sequence = enableShadowTrains(true);
     for (int index = 0; index < steps.size(); index++) {
       WarmUpStep step = steps.get(index);
       String key = "warm-up/" + index;
       sequence = sequence.thenCompose(done -> repeatStep(step, key, 0));
     }
-    return sequence
-        .thenCompose(done -> drain.waitUntilIdle("warm-up/drain"))
-        .thenCompose(done -> enableShadowTrains(false))
-        .thenCompose(done -> nodes.setSlowdown(1));
+    return sequence.thenCompose(done -> drain.waitUntilIdle("warm-up/drain"));
   }
 
   private CompletableFuture<Void> repeatStep(WarmUpStep step, String key, int pass) {

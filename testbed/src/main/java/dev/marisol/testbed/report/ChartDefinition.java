@@ -32,6 +32,12 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
     }
   }
 
+  private static final List<Line> LATENCY_LINES =
+      List.of(
+          new Line("p99", Figure.P99_LATENCY_MS),
+          new Line("median", Figure.P50_LATENCY_MS),
+          new Line("p99 of answers", Figure.ANSWER_P99_LATENCY_MS));
+
   private static final List<ChartDefinition> CHAIN_CHARTS =
       List.of(
           new ChartDefinition(
@@ -154,24 +160,31 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               "Latency",
               "From arrival to answer, late answers included. A request without an answer is slower than all",
               Axis.LOG_MILLIS,
-              List.of(
-                  new Line("p99", Figure.P99_LATENCY_MS),
-                  new Line("median", Figure.P50_LATENCY_MS),
-                  new Line("p99 of answers", Figure.ANSWER_P99_LATENCY_MS))));
+              LATENCY_LINES));
 
-  /** The charts of a cluster that is up, for which there is no rider history. */
+  /** The charts of a cluster that is up. Only its own load has the figures of riders. */
   static final List<ChartDefinition> LIVE_CHARTS =
       prependCharts(
+          new ChartDefinition(
+              "Goodput",
+              "Share of the built-in load's requests that were answered within the rider's timeout",
+              Axis.PERCENT,
+              Figure.GOODPUT),
+          new ChartDefinition(
+              "Latency of riders",
+              "From arrival to answer, retries included. A lost request is slower than all",
+              Axis.LOG_MILLIS,
+              LATENCY_LINES),
           new ChartDefinition(
               "Answered and failed requests",
               "Replies/s that gateways report, without requests that they never read",
               Axis.COUNT,
               List.of(
-                  new Line("answered", Figure.GATEWAY_ANSWER_RATE),
-                  new Line("503 or 504", Figure.GATEWAY_FAILURE_RATE),
+                  new Line("answered in time", Figure.GATEWAY_TIMELY_ANSWER_RATE),
+                  new Line("503, 504 or too late", Figure.GATEWAY_LOSS_RATE),
                   new Line("invalid", Figure.GATEWAY_INVALID_RATE))),
           new ChartDefinition(
-              "Latency",
+              "Latency at the gateways",
               "Mean time from a request's arrival at a gateway to its reply",
               Axis.LOG_MILLIS,
               List.of(
@@ -179,11 +192,12 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
                   new Line("failed", Figure.GATEWAY_FAILURE_LATENCY_MS))),
           new ChartDefinition(
               "Load and sheds",
-              "Requests/s at the gateways, and refusals/s for overload at all tiers",
+              "Attempts/s at the gateways, refusals/s at all tiers, and the built-in load's requests/s",
               Axis.COUNT,
               List.of(
-                  new Line("requests", Figure.GATEWAY_RATE),
-                  new Line("sheds", Figure.NODE_SHED_RATE))));
+                  new Line("attempts", Figure.GATEWAY_RATE),
+                  new Line("sheds", Figure.NODE_SHED_RATE),
+                  new Line("requests", Figure.REQUEST_RATE))));
 
   private ChartDefinition(String title, String note, Axis axis, Figure figure) {
     this(title, note, axis, List.of(new Line("", figure)));

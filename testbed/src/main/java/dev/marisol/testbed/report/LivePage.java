@@ -12,6 +12,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.NodeFigures;
 import dev.marisol.checker.samples.SampledMetric;
+import dev.marisol.testbed.load.RiderSample;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The report's charts for the last five minutes of a cluster that is up. Thread-safe. */
 public final class LivePage {
@@ -36,6 +38,7 @@ public final class LivePage {
   private final List<Event.ActionStarted> actionStarts = new ArrayList<>();
   private final List<Event.ActionEnded> actionEnds = new ArrayList<>();
   private final ProbeHistory probes = new ProbeHistory();
+  private final RiderTimeline riders = new RiderTimeline();
   private String controls;
   private long nextDiscardNanos;
 
@@ -61,6 +64,12 @@ public final class LivePage {
     }
   }
 
+  /** Adds what the riders of the cluster's own load have seen. */
+  public synchronized void addRiderSample(RiderSample sample) {
+    riders.addSample(sample);
+    riders.discardBefore(sample.second() - RETAINED_SECONDS - 2);
+  }
+
   /**
    * Records a probe of a gateway from outside; {@code roundTripMillis} is infinite if it failed.
    */
@@ -70,16 +79,16 @@ public final class LivePage {
   }
 
   /** Returns the page, which polls the relative URL {@code data.json} every second. */
-  public String renderHtml(long nowNanos) {
-    return createPage(nowNanos).renderHtml();
+  public String renderHtml(long nowNanos, @Nullable ControlPanel panel) {
+    return createPage(nowNanos, panel).renderHtml();
   }
 
   /** Returns the content of {@code data.json}. */
-  public String renderData(long nowNanos) {
-    return createPage(nowNanos).renderJson();
+  public String renderData(long nowNanos, @Nullable ControlPanel panel) {
+    return createPage(nowNanos, panel).renderJson();
   }
 
-  private synchronized Page createPage(long nowNanos) {
+  private synchronized Page createPage(long nowNanos, @Nullable ControlPanel panel) {
     // Some nodes have not yet reported the latest second.
     long endSecond = Math.max(0, nowNanos / Nanos.SECOND - 1);
     long firstSecond = Math.max(0, endSecond - RETAINED_SECONDS);
@@ -93,7 +102,7 @@ public final class LivePage {
     NodeFigures figures = new NodeFigures(samples, faults);
     List<Figures> timeline =
         LongStream.range(firstSecond, endSecond)
-            .mapToObj(second -> figures.measureInterval(Interval.createSecond(second)))
+            .mapToObj(second -> measureSeconds(figures, second, second + 1))
             .toList();
     List<Fault> activeFaults =
         faults.stream().filter(fault -> fault.endNanos() >= nowNanos).toList();
@@ -106,13 +115,13 @@ public final class LivePage {
         new LiveStatus(
             run,
             controls,
-            figures.measureInterval(
-                Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
+            measureSeconds(figures, Math.max(0, endSecond - STATUS_SECONDS), endSecond),
             Set.copyOf(presentNodes),
             listSilentNodes(nowNanos),
             probeMillisByGateway,
             activeFaults.stream().map(Fault::getLabel).toList(),
-            activeFaults.stream().anyMatch(this::delaysRiderReplies));
+            activeFaults.stream().anyMatch(this::delaysRiderReplies),
+            panel != null && panel.hasLoadFailed());
     List<Band> bands =
         Stream.concat(
                 faults.stream().map(fault -> Band.fromFault(fault, 0)),
@@ -133,7 +142,16 @@ public final class LivePage {
         List.of(status.createCard()),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        panel);
+  }
+
+  private Figures measureSeconds(NodeFigures nodeFigures, long startSecond, long endSecond) {
+    Figures figures =
+        nodeFigures.measureInterval(
+            new Interval(startSecond * Nanos.SECOND, endSecond * Nanos.SECOND));
+    riders.addFigures(figures, startSecond, endSecond);
+    return figures;
   }
 
   /** A kill lasts until each of its nodes has been restarted. */

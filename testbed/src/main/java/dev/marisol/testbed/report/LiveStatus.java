@@ -12,15 +12,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The state of a cluster that is up. It has two sources: what the gateways count, and probes from
- * outside. Neither sees every rider, so each sentence says whose observation it is, and the counts
- * are taken as complete only while every gateway reports and answers its probes promptly.
+ * The state of a cluster that is up. Its sources are the riders of the cluster's own load, what the
+ * gateways count, and probes from outside. None sees every rider, so each sentence says whose
+ * observation it is, and the gateways' counts are taken as complete only while every gateway
+ * reports and answers its probes promptly.
  *
  * @param figures those of the last few seconds
  * @param presentNodes the nodes that scaling and drains have left in the chain
  * @param silentNodes the nodes that have stopped sending samples
  * @param probeMillisByGateway the slowest recent probe of each gateway, infinite if one failed
  * @param delaysReplies whether a fault delays answers after a gateway has counted them
+ * @param hasLoadFailed whether a generator of the cluster's own load has died
  */
 record LiveStatus(
     RunDescription run,
@@ -30,14 +32,19 @@ record LiveStatus(
     List<String> silentNodes,
     Map<String, Double> probeMillisByGateway,
     List<String> activeFaults,
-    boolean delaysReplies) {
+    boolean delaysReplies,
+    boolean hasLoadFailed) {
   private static final int MAX_NODES_NAMED = 4;
 
   /** A probe takes a few milliseconds unless it waits in the gateway's sockets. */
   private static final double SLOW_PROBE_MILLIS = 100;
 
+  /** The share that the checker requires of a recovered chain. */
+  private static final double MIN_DEGRADED_GOODPUT = 0.9;
+
   String describeStatus() {
-    return describeNodes("No report from %s. ", silentNodes)
+    return describeRiders()
+        + describeNodes("No report from %s. ", silentNodes)
         + describeNodes("Probes of %s fail. ", listGateways(millis -> Double.isInfinite(millis)))
         + describeNodes(
             "Probes of %s are slow. ",
@@ -48,9 +55,26 @@ record LiveStatus(
             : " Active faults: " + String.join(", ", activeFaults) + ".");
   }
 
+  private String describeRiders() {
+    if (hasLoadFailed) {
+      return "A load generator has died; set the load again. ";
+    }
+    if (!hasRiders()) {
+      return "";
+    }
+    double goodput = figures.get(Figure.GOODPUT);
+    return goodput == 1
+        ? "Riders get every answer in time. "
+        : "Riders lose " + Formats.formatPercent(1 - goodput) + " of their requests. ";
+  }
+
+  private boolean hasRiders() {
+    return !Double.isNaN(figures.get(Figure.GOODPUT));
+  }
+
   private String describeTraffic() {
-    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
-    double answerRate = figures.get(Figure.GATEWAY_ANSWER_RATE);
+    double failureRate = figures.get(Figure.GATEWAY_LOSS_RATE);
+    double answerRate = figures.get(Figure.GATEWAY_TIMELY_ANSWER_RATE);
     double invalidRate = figures.get(Figure.GATEWAY_INVALID_RATE);
     String invalid =
         invalidRate > 0
@@ -61,6 +85,9 @@ record LiveStatus(
       return "Gateways fail "
           + share
           + " of the requests that they read"
+          + (failureRate > figures.get(Figure.GATEWAY_FAILURE_RATE)
+              ? ", counting answers after the riders' timeout"
+              : "")
           + (hasCompleteCounts() ? "." : ", and riders may lose more.")
           + invalid;
     }
@@ -117,24 +144,42 @@ record LiveStatus(
         RunColors.assignIndexes(List.of(controls)).get(0),
         getState(),
         List.of(),
-        List.of(
-            new Page.KeyFigure("answered", formatRate(figures.get(Figure.GATEWAY_ANSWER_RATE))),
-            new Page.KeyFigure("failed", formatFailureRate()),
-            new Page.KeyFigure(
-                "mean latency of answers",
-                Formats.formatMillis(figures.get(Figure.GATEWAY_ANSWER_LATENCY_MS))),
-            new Page.KeyFigure(
-                "slowest probe of a gateway", Formats.formatMillis(slowestProbeMillis)),
-            new Page.KeyFigure(
-                "nodes that report",
-                (presentNodes.size() - silentNodes.size()) + " of " + presentNodes.size())),
+        Stream.concat(
+                streamRiderFigures(),
+                Stream.of(
+                    new Page.KeyFigure(
+                        "gateways' timely answers",
+                        formatRate(figures.get(Figure.GATEWAY_TIMELY_ANSWER_RATE))),
+                    new Page.KeyFigure("gateways' failures", formatFailureRate()),
+                    new Page.KeyFigure(
+                        "gateways' mean latency",
+                        Formats.formatMillis(figures.get(Figure.GATEWAY_ANSWER_LATENCY_MS))),
+                    new Page.KeyFigure(
+                        "slowest probe of a gateway", Formats.formatMillis(slowestProbeMillis)),
+                    new Page.KeyFigure(
+                        "nodes that report",
+                        (presentNodes.size() - silentNodes.size()) + " of " + presentNodes.size())))
+            .toList(),
         List.of(),
         List.of(),
         List.of());
   }
 
+  private Stream<Page.KeyFigure> streamRiderFigures() {
+    return !hasRiders()
+        ? Stream.empty()
+        : Stream.of(
+            new Page.KeyFigure(
+                "riders' goodput", Formats.formatPercent(figures.get(Figure.GOODPUT))),
+            new Page.KeyFigure("riders' requests", formatRate(figures.get(Figure.REQUEST_RATE))),
+            new Page.KeyFigure(
+                "riders' median latency", Formats.formatMillis(figures.get(Figure.P50_LATENCY_MS))),
+            new Page.KeyFigure(
+                "riders' p99 latency", Formats.formatMillis(figures.get(Figure.P99_LATENCY_MS))));
+  }
+
   private String formatFailureRate() {
-    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
+    double failureRate = figures.get(Figure.GATEWAY_LOSS_RATE);
     if (hasCompleteCounts()) {
       return formatRate(failureRate);
     }
@@ -162,16 +207,24 @@ record LiveStatus(
         .count();
   }
 
+  /** With riders of its own, a failure that their retries make up for only degrades the chain. */
   private String getState() {
-    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0
+    double goodput = figures.get(Figure.GOODPUT);
+    boolean hasFailures = figures.get(Figure.GATEWAY_LOSS_RATE) > 0;
+    if ((hasRiders() ? goodput < MIN_DEGRADED_GOODPUT : hasFailures)
         || lacksRequiredNodes()
         || !listGateways(millis -> Double.isInfinite(millis)).isEmpty()) {
       return "failing";
     }
-    if (!silentNodes.isEmpty() || delaysReplies || !hasCompleteCounts()) {
+    if (goodput < 1
+        || hasFailures
+        || hasLoadFailed
+        || !silentNodes.isEmpty()
+        || delaysReplies
+        || !hasCompleteCounts()) {
       return "degraded";
     }
-    if (figures.get(Figure.GATEWAY_ANSWER_RATE) > 0) {
+    if (figures.get(Figure.GATEWAY_TIMELY_ANSWER_RATE) > 0) {
       return "serving";
     }
     if (figures.get(Figure.GATEWAY_RATE) > 0) {

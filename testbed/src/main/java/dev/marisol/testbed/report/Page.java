@@ -8,12 +8,14 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code report.html} or of the live page. It reaches the browser as JSON, and
  * {@code report.js} inserts every string as a text node, so no name can become markup.
  *
  * @param live whether the page polls {@code data.json} for new content
+ * @param panel null unless the page can control a cluster
  * @param ranking empty unless the runs are variants
  */
 record Page(
@@ -26,7 +28,8 @@ record Page(
     List<RunCard> runs,
     List<Ranking.Row> ranking,
     List<PromiseRow> promises,
-    List<Table> tables) {
+    List<Table> tables,
+    @Nullable ControlPanel panel) {
 
   private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
@@ -72,7 +75,7 @@ record Page(
             readResource(UPLOT_DIRECTORY + "uPlot.min.css") + readResource("report.css"),
             renderJson(),
             readResource(UPLOT_DIRECTORY + "uPlot.iife.min.js"),
-            readResource("charts.js") + readResource("report.js"));
+            readResource("charts.js") + readResource("panel.js") + readResource("report.js"));
   }
 
   private static String readResource(String name) {

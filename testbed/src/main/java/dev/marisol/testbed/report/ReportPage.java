@@ -46,7 +46,8 @@ final class ReportPage {
             .toList(),
         Ranking.createRows(runs),
         Arrays.stream(Promise.values()).map(promise -> createPromiseRow(promise, runs)).toList(),
-        DetailTables.createTables(runs));
+        DetailTables.createTables(runs),
+        null);
   }
 
   private static Timelines.Source createSource(LabelledRun run, int runIndex) {

@@ -1,23 +1,33 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.peers.PeerPresets;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
+import dev.marisol.testbed.cluster.LiveLoad;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.FaultInjector;
+import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.report.ControlPanel;
 import dev.marisol.testbed.run.PinnedDirectory;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Target;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +44,8 @@ final class ClusterConsole {
   private final RepairCoordinator repairs;
   private final LiveMembership membership;
   private final OtherHosts otherHosts;
+  private final LiveLoad load;
+  private final RunRecorder recorder;
   private HostMessage.Controls latestControls;
   private CompletableFuture<String> latestSwitch = CompletableFuture.completedFuture("");
   private int nextActionIndex;
@@ -48,7 +60,10 @@ final class ClusterConsole {
       ConflictMonitor conflicts,
       RepairCoordinator repairs,
       LiveMembership membership,
-      OtherHosts otherHosts) {
+      OtherHosts otherHosts,
+      LiveLoad load) {
+    this.load = load;
+    recorder = group.getRecorder();
     this.membership = membership;
     this.repairs = repairs;
     this.conflicts = conflicts;
@@ -118,6 +133,11 @@ final class ClusterConsole {
                 return scaling.scaleTier(change.tier(), change.count(), reports);
               });
     }
+    if (request instanceof ControlRequest.SetLoad change) {
+      requireUnexpired(change.expiryNanos());
+      requireDirectory();
+      return setLoad(LoadRate.parseRate(change.rate(), scenario));
+    }
     if (request instanceof ControlRequest.InjectFault injection) {
       requireUnexpired(injection.expiryNanos());
       requireDirectory();
@@ -140,8 +160,63 @@ final class ClusterConsole {
                                 otherHosts
                                     .describeHosts(nodes.injector().getScaler()::hasNode)
                                     .stream(),
-                                repairs.describeRepairs().stream())
+                                Stream.concat(repairs.describeRepairs().stream(), describeLoad()))
                             .toList()));
+  }
+
+  /** Sets this host's load, and marks the change in the page's charts. */
+  CompletableFuture<String> setLoad(double requestsPerSecond) {
+    String rate = LoadRate.formatRate(requestsPerSecond);
+    return load.setRate(requestsPerSecond)
+        .thenApply(
+            done -> {
+              if (load.hasFailed()) {
+                throw new CompletionException(
+                    new IOException("a generator died; see logs/generator-*.log"));
+              }
+              int actionIndex = nextActionIndex++;
+              recorder.recordEvent(
+                  time ->
+                      new Event.ActionStarted(time, actionIndex, "load " + rate, null, List.of()));
+              recorder.recordEvent(time -> new Event.ActionEnded(time, actionIndex));
+              return "the load is now %s%n".formatted(rate);
+            });
+  }
+
+  private Stream<String> describeLoad() {
+    return load.getRate() == 0
+        ? Stream.empty()
+        : Stream.of(
+            "load: "
+                + LoadRate.formatRate(load.getRate())
+                + (load.hasFailed() ? ", but a generator has died; set the load again" : ""));
+  }
+
+  /** Returns what the forms of the live page show. */
+  ControlPanel describePanel() {
+    Topology topology = scenario.topology();
+    Map<String, Integer> nodeCountsByTier = new LinkedHashMap<>();
+    List<String> targets = new ArrayList<>();
+    for (Tier tier : Tier.values()) {
+      List<Integer> members =
+          topology.listSlots(tier).stream().filter(nodes.injector().getScaler()::hasNode).toList();
+      if (ChainMembership.TIERS.contains(tier)) {
+        nodeCountsByTier.put(tier.getName(), members.size());
+      }
+      targets.add(tier.getName());
+      members.forEach(node -> targets.add(topology.getNodeName(node)));
+    }
+    for (int shard = 0; shard < topology.storeShards(); shard++) {
+      targets.addAll(List.of("store-" + shard, "store-" + shard + "-leader"));
+    }
+    return new ControlPanel(
+        nodes.loop().nanoTime() + ControlClient.REQUEST_LIFETIME.toNanos(),
+        load.getRate(),
+        LoadRate.getScenarioRate(scenario),
+        load.hasFailed(),
+        actions.getControls().name(),
+        nodeCountsByTier,
+        targets);
   }
 
   private StoreDescription describeStore() {

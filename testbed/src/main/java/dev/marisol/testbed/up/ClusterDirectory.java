@@ -47,12 +47,12 @@ final class ClusterDirectory implements Closeable {
     }
   }
 
-  void writeControlEndpoint(String url) throws IOException {
+  void writeControlEndpoint(ControlEndpoint endpoint) throws IOException {
     directory.requireAtPath();
     Path file = directory.getPath().resolve(ControlEndpoint.FILE_NAME);
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    JsonFiles.writeFile(file, new ControlEndpoint(ControlEndpoint.FORMAT_VERSION, url));
+    JsonFiles.writeFile(file, endpoint);
   }
 
   void deleteAddresses() throws IOException {

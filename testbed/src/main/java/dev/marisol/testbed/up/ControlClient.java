@@ -25,7 +25,7 @@ import java.util.function.LongFunction;
 /** Reaches the cluster that is up in a directory. Replies are text for a terminal. */
 public final class ControlClient {
   /** How long after it was made a request may take effect. */
-  private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(10);
+  static final Duration REQUEST_LIFETIME = Duration.ofSeconds(10);
 
   /**
    * Longer than {@link #REQUEST_LIFETIME}, so that a request has expired when its command fails.
@@ -44,7 +44,9 @@ public final class ControlClient {
     this.directory = directory;
   }
 
-  /** Returns the nodes, their limits, the active faults and the advertised capacity. */
+  /**
+   * Returns the nodes, their limits, the active faults, the advertised capacity and the page's URL.
+   */
   public String getStatus() throws IOException, InterruptedException {
     String table = sendRequest(expiryNanos -> new ControlRequest.GetStatus());
     ClusterFile cluster =
@@ -54,7 +56,9 @@ public final class ControlClient {
             .readAdvertisedCapacity()
             .map(rate -> rate + " requests/s")
             .orElse("no gateway answers");
-    return table + "advertised capacity: %s%n".formatted(capacity);
+    return table
+        + "advertised capacity: %s%nlive page: %s%n"
+            .formatted(capacity, readEndpoint().formatOwnerPageUrl());
   }
 
   /** Starts the fault that {@code keys} describe, and waits until it is applied or removed. */
@@ -85,10 +89,15 @@ public final class ControlClient {
     return sendRequest(expiryNanos -> new ControlRequest.ScaleTier(tier, count, expiryNanos));
   }
 
+  /** Sets the load of the cluster's own generators, and waits until they send it. */
+  public String setLoad(String rate) throws IOException, InterruptedException {
+    return sendRequest(expiryNanos -> new ControlRequest.SetLoad(rate, expiryNanos));
+  }
+
   /** All waiting for a role or a node happens here, so that it ends with this process. */
   private String sendRequest(LongFunction<ControlRequest> requestForExpiry)
       throws IOException, InterruptedException {
-    URI url = readUrl();
+    URI url = URI.create(readEndpoint().url());
     ControlRequest readClock = new ControlRequest.ReadClock(PinnedDirectory.readKey(directory));
     HttpRequest clockRequest = createPost(url, readClock).timeout(REPLY_TIMEOUT).build();
     long startNanos = System.nanoTime();
@@ -105,15 +114,13 @@ public final class ControlClient {
     }
   }
 
-  private URI readUrl() throws IOException {
+  private ControlEndpoint readEndpoint() throws IOException {
     Path file = directory.resolve(ControlEndpoint.FILE_NAME);
     if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME)) || !Files.exists(file)) {
       throw new BadRequestException(describeNoCluster());
     }
-    return URI.create(
-        JsonFiles.findValue(file, ControlEndpoint.class)
-            .orElseThrow(() -> new BadRequestException(describeNoCluster()))
-            .url());
+    return JsonFiles.findValue(file, ControlEndpoint.class)
+        .orElseThrow(() -> new BadRequestException(describeNoCluster()));
   }
 
   private static HttpRequest.Builder createPost(URI url, ControlRequest request) {

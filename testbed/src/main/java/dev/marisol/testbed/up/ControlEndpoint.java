@@ -11,7 +11,14 @@ record ControlEndpoint(int formatVersion, String url) {
   static final String FILE_NAME = "control.json";
   static final int FORMAT_VERSION = 1;
 
+  static final String PATH_PREFIX = "/control/";
+
   ControlEndpoint {
-    Validate.isTrue(formatVersion > 0 && url.contains("/control/"), "url must be a control URL");
+    Validate.isTrue(formatVersion > 0 && url.contains(PATH_PREFIX), "url must be a control URL");
+  }
+
+  /** Returns the live page's URL with the token, in the fragment, which a browser never sends. */
+  String formatOwnerPageUrl() {
+    return url.replace(PATH_PREFIX, "/#token=");
   }
 }

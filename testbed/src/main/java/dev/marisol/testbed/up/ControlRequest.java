@@ -3,7 +3,10 @@ package dev.marisol.testbed.up;
 import dev.marisol.node.process.JsonLineCodec;
 import java.util.Map;
 
-/** The body of a request from a command such as {@code marisol fault} to the cluster. */
+/**
+ * The body of a request from a command such as {@code marisol fault}, or from the live page, to the
+ * cluster.
+ */
 sealed interface ControlRequest {
   JsonLineCodec<ControlRequest> CODEC = new JsonLineCodec<>(ControlRequest.class);
 
@@ -27,6 +30,9 @@ sealed interface ControlRequest {
 
   /** Gives the tier named {@code tier} {@code count} nodes. */
   record ScaleTier(String tier, int count, long expiryNanos) implements ControlRequest {}
+
+  /** Sets this host's load to {@code rate}, in the syntax of {@link LoadRate}. */
+  record SetLoad(String rate, long expiryNanos) implements ControlRequest {}
 
   /** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */
   record InjectFault(Map<String, String> keys, boolean waitsForRemoval, long expiryNanos)

@@ -1,18 +1,17 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.checker.events.Event;
-import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.ClassArchive;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
+import dev.marisol.testbed.cluster.LiveLoad;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.cluster.RestoredRepairs;
@@ -22,22 +21,25 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.phase.RunDescriptions;
+import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.repair.ReplicaLocations;
+import dev.marisol.testbed.report.ControlPanel;
 import dev.marisol.testbed.report.LivePage;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A chain without load that serves until this process gets SIGINT or SIGTERM. */
+/** A chain that serves until this process gets SIGINT or SIGTERM. */
 public final class InteractiveCluster {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
 
@@ -49,6 +51,7 @@ public final class InteractiveCluster {
 
   private final Scenario scenario;
   private final ControlSet controls;
+  private final OptionalDouble initialLoad;
   private final Path path;
   private final PrintWriter out;
   private final LivePage page;
@@ -56,16 +59,22 @@ public final class InteractiveCluster {
   /** Null on one machine. It gains the hosts that join. */
   private volatile @Nullable HostList hosts;
 
-  /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
+  /**
+   * Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share.
+   *
+   * @param initialLoad the requests/s that this host sends once the chain serves
+   */
   public InteractiveCluster(
       Scenario scenario,
       ControlSet controls,
+      OptionalDouble initialLoad,
       @Nullable HostList hosts,
       Path path,
       PrintWriter out) {
     this.hosts = hosts;
     this.scenario = scenario;
     this.controls = controls;
+    this.initialLoad = initialLoad;
     this.path = path;
     this.out = out;
     page = new LivePage(RunDescriptions.describeRun(scenario, controls, false, 1, 1));
@@ -102,9 +111,9 @@ public final class InteractiveCluster {
         Thread shutdownHook =
             new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         group.replaceShutdownHook(shutdownHook);
-        try {
-          startCluster(
-              directory, data, markFile, layout, ports, group, cluster, repairs, membership);
+        try (ConsoleServer unused =
+            startCluster(
+                directory, data, markFile, layout, ports, group, cluster, repairs, membership)) {
           group.runOnLoop(CompletableFuture::new);
         } finally {
           removeShutdownHook(shutdownHook);
@@ -124,7 +133,7 @@ public final class InteractiveCluster {
     }
   }
 
-  private void startCluster(
+  private ConsoleServer startCluster(
       ClusterDirectory directory,
       ClusterData data,
       MarkFile markFile,
@@ -136,6 +145,7 @@ public final class InteractiveCluster {
       LiveMembership membership)
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
+    boolean isEmptyChain = hosts == null && data.findLayout().isEmpty();
     OtherHosts otherHosts =
         hosts == null
             ? OtherHosts.NONE
@@ -162,6 +172,8 @@ public final class InteractiveCluster {
             group.getLoop(),
             group.getRecorder().getLatestSamples(),
             markFile::getMarks);
+    LiveLoad load =
+        new LiveLoad(group, scenario, controls, layout, injector.getScaler(), page::addRiderSample);
     ClusterConsole console =
         new ClusterConsole(
             scenario,
@@ -173,7 +185,8 @@ public final class InteractiveCluster {
             conflicts,
             repairs,
             membership,
-            otherHosts);
+            otherHosts,
+            load);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
@@ -204,6 +217,15 @@ public final class InteractiveCluster {
             scenario, ShadowTrains.deriveFrom(layout.token()), otherHosts::isChainServing);
     group.getDirectory().requireAtPath();
     data.recordLayout(scenario, layout.listLocalNodes());
+    if (initialLoad.isPresent() && isEmptyChain) {
+      out.println("Warming up, and preloading the caches.");
+      group.runOnLoop(
+          () ->
+              Futures.limitTime(
+                  group.getLoop(), STARTUP_TIMEOUT, "the warm-up", load.warmUpEmptyChain(cluster)));
+    } else if (initialLoad.isPresent()) {
+      out.println("The caches start empty, since only a new chain on one machine is preloaded.");
+    }
     group.runOnLoop(
         () ->
             Futures.runAll(
@@ -213,9 +235,6 @@ public final class InteractiveCluster {
 
     restoreSizes(group, console, List.of(Tier.GATEWAY));
     GatewayProbes.startProbes(layout, topology, injector.getScaler(), page);
-    ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
-    InetSocketAddress address =
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());
     group.runOnLoop(
         () -> {
           conflicts.printConflicts(out, List.of());
@@ -230,21 +249,39 @@ public final class InteractiveCluster {
                   injector.getScaler(),
                   console.getScaling())
               .forEach(autoscaler -> autoscaler.start(group.getLoop().nanoTime()));
-          return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
-              .listen(address);
+          return initialLoad.isPresent()
+              ? console.setLoad(initialLoad.getAsDouble())
+              : CompletableFuture.completedFuture("");
         });
-    String consoleUrl =
-        ClusterFile.formatUrl(address.getAddress().getHostAddress(), address.getPort());
-    directory.writeControlEndpoint(consoleUrl + handler.getControlPath());
+    ConsoleServer server = startServer(ports.acquirePort(), group, console);
+    directory.writeControlEndpoint(server.getControlEndpoint());
+    cluster.setPageUrl(server.getPageUrl());
     cluster.writeClusterFile();
     out.printf(
         "Serving; addresses are in %s. Ctrl-C stops.%n", path.resolve(ClusterFile.FILE_NAME));
-    out.printf("  live page  %s/%n", consoleUrl);
+    out.printf("  live page  %s%n", server.getPageUrl());
+    out.printf("  operate    %s%n", server.getControlEndpoint().formatOwnerPageUrl());
     out.printf(
         "  try        curl %s/v1/trains/0/days/0/availability%n",
         layout
             .listGatewayUrls(new KeyRouter(topology, injector.getScaler().getMembership()))
             .get(0));
+    return server;
+  }
+
+  private ConsoleServer startServer(int port, ProcessGroup group, ClusterConsole console)
+      throws IOException {
+    Executor loop = group.getLoop()::execute;
+    Supplier<ControlPanel> panel =
+        () -> CompletableFuture.supplyAsync(console::describePanel, loop).join();
+    RunRecorder recorder = group.getRecorder();
+    return new ConsoleServer(
+        port,
+        () -> page.renderHtml(recorder.getElapsedNanos(), panel.get()),
+        () -> page.renderData(recorder.getElapsedNanos(), panel.get()),
+        request ->
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(console::handleRequest, loop));
   }
 
   /** Only one machine waits for the resizes, since other hosts may still be starting or be down. */

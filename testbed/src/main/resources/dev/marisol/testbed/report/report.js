@@ -22,13 +22,15 @@ const createList = items => createElement('ul', '', ...items.map(item => createE
 const fillSection = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 
 function renderHeader(page) {
-  document.title = `${page.scenario} - Marisol Rail testbed`;
+  const state = page.live ? page.runs[0].state : '';
+  document.body.dataset.state = state;
+  document.title = `${state && `${state.toUpperCase()}: `}${page.scenario} - Marisol Rail testbed`;
   const badges = page.settings.map(setting =>
     createElement('span', setting === 'simulated' ? 'badge simulated' : 'badge', setting));
   fillSection('header',
     createElement('div', 'settings', createElement('strong', '', page.scenario), ...badges),
     createElement('p', 'muted description', page.description),
-    createElement('h1', '', page.headline));
+    createElement('h1', '', ...(state ? [createElement('strong', '', state)] : []), page.headline));
 }
 
 function createPromiseBadge({name, results}, runIndex) {
@@ -153,6 +155,7 @@ async function pollPage(previous) {
 function renderPage(page) {
   renderHeader(page);
   renderRanking(page);
+  if (page.panel) renderPanel(page.panel);
   fillSection('cards', ...page.runs.map((run, index) => createCard(run, index, page)));
   renderCharts(page);
   renderBandTable(page);

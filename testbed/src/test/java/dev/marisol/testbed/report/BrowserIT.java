@@ -90,7 +90,7 @@ class BrowserIT {
   @Test
   void updatesLivePageWithChartsAndActiveFault() throws Exception {
     LivePage page = new LivePage(RecordedRuns.describeRun("on", null));
-    String htmlBeforeAnySample = page.renderHtml(0);
+    String htmlBeforeAnySample = page.renderHtml(0, null);
     RecordedRuns.emitSamples(15, page::addEvent);
     page.addEvent(RecordedRuns.createFault());
     HttpServer server =
@@ -98,7 +98,7 @@ class BrowserIT {
     server.createContext("/", exchange -> sendReply(exchange, "text/html", htmlBeforeAnySample));
     server.createContext(
         "/data.json",
-        exchange -> sendReply(exchange, "application/json", page.renderData(15 * SECOND)));
+        exchange -> sendReply(exchange, "application/json", page.renderData(15 * SECOND, null)));
     server.start();
     try {
       InetSocketAddress address = server.getAddress();

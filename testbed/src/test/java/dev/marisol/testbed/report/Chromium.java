@@ -29,24 +29,8 @@ final class Chromium {
    */
   static String renderPage(URI page, Path workDirectory, String... options)
       throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                findExecutable().toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--enable-logging=stderr",
-                "--user-data-dir=" + workDirectory.resolve("profile"),
-                "--virtual-time-budget=3000",
-                "--dump-dom"));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox"); // Chromium does not start as root without it.
-    }
+    List<String> command = buildCommand(workDirectory);
+    command.addAll(List.of("--virtual-time-budget=3000", "--dump-dom"));
     command.addAll(List.of(options));
     command.add(page.toString());
     Path dom = workDirectory.resolve("dom.html");
@@ -67,6 +51,27 @@ final class Chromium {
     assertThat(Files.readAllLines(log))
         .noneMatch(line -> line.contains(":CONSOLE") && !line.contains("source: chrome://"));
     return SCRIPT_OR_STYLE.matcher(Files.readString(dom)).replaceAll("");
+  }
+
+  /** Returns a mutable command that starts a headless browser with a profile of its own. */
+  static List<String> buildCommand(Path workDirectory) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                findExecutable().toString(),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--enable-logging=stderr",
+                "--user-data-dir=" + workDirectory.resolve("profile")));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox"); // Chromium does not start as root without it.
+    }
+    return command;
   }
 
   private static Path findExecutable() {

@@ -116,6 +116,6 @@ class LivePageAgreementTest {
             page.addEvent(event);
           }
         });
-    return new ObjectMapper().readTree(page.renderData(nowNanos));
+    return new ObjectMapper().readTree(page.renderData(nowNanos, null));
   }
 }

@@ -17,7 +17,7 @@ class LivePageTest {
     page.addEvent(new Event.FaultEnded(12 * SECOND, 0));
     RecordedRuns.emitSamples(1000, page::addEvent);
 
-    JsonNode data = new ObjectMapper().readTree(page.renderData(1000 * SECOND));
+    JsonNode data = new ObjectMapper().readTree(page.renderData(1000 * SECOND, null));
     assertThat(data.get("headline").asText()).contains("No fault is active");
     assertThat(data.at("/timelines/bands")).isEmpty();
     assertThat(data.at("/timelines/charts/0/series/0/values"))

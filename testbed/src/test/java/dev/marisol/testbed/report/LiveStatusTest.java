@@ -10,10 +10,12 @@ import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.load.RiderSample;
 import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,13 +29,15 @@ class LiveStatusTest {
   private final LivePage page = new LivePage(run);
 
   /**
-   * Reports 10 s in which each node from {@code firstNode} on counts {@code metric} 5 times a
+   * Reports 10 s in which each node from {@code firstNode} on counts {@code metrics} 5 times a
    * second.
    */
-  private void addSamples(int firstNode, Metric metric) {
+  private void addSamples(int firstNode, Metric... metrics) {
     for (long second = 0; second <= 10; second++) {
       long[] values = new long[run.metricNames().size()];
-      values[run.metricNames().indexOf(metric.name())] = 5 * second;
+      for (Metric metric : metrics) {
+        values[run.metricNames().indexOf(metric.name())] = 5 * second;
+      }
       for (int node = firstNode; node < run.nodes().size(); node++) {
         page.addEvent(new Event.NodeSample(second * SECOND, node, 0, values));
       }
@@ -54,7 +58,7 @@ class LiveStatusTest {
       throws IOException {
     addSamples(firstNode, metric);
 
-    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
 
     assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
     assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
@@ -78,11 +82,49 @@ class LiveStatusTest {
     page.recordProbe(0, probeMillis);
     page.recordProbe(0, 2);
 
-    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
 
     assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
     assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
     assertThat(data.at("/runs/0/figures/1/value").asText()).isEqualTo(expectedFailures);
+  }
+
+  @Test
+  void doesNotCountAnAnswerAfterTheRidersTimeout() throws IOException {
+    addSamples(0, Metric.RIDER_ANSWERS, Metric.RIDER_LATE_ANSWERS);
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
+
+    assertThat(data.get("headline").asText()).contains("fail 100.0%", "after the riders' timeout");
+    assertThat(data.at("/runs/0/state").asText()).isEqualTo("failing");
+    assertThat(data.at("/runs/0/figures/0/value").asText()).isEqualTo("0.0/s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, serving, Riders get every answer in time., 2.0 ms, 80.0 ms",
+    "25, failing, Riders lose 20.0% of their requests., 80.0 ms, no answer",
+    "1, degraded, Riders lose 1.0% of their requests., 2.0 ms, 80.0 ms"
+  })
+  void statesWhatItsOwnRidersSeeWhileGatewaysCountOnlyAnswers(
+      long lostCount,
+      String expectedState,
+      String expectedHeadline,
+      String expectedMedian,
+      String expectedP99)
+      throws IOException {
+    addSamples(0, Metric.RIDER_ANSWERS);
+    for (long second = 0; second < 10; second++) {
+      page.addRiderSample(new RiderSample(second, 60, 0, Map.of(2000L, 60L)));
+      page.addRiderSample(new RiderSample(second, 40 + lostCount, lostCount, Map.of(80_000L, 40L)));
+    }
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
+
+    assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
+    assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
+    assertThat(data.at("/runs/0/figures/2/value").asText()).isEqualTo(expectedMedian);
+    assertThat(data.at("/runs/0/figures/3/value").asText()).isEqualTo(expectedP99);
   }
 
   @Test
@@ -93,14 +135,14 @@ class LiveStatusTest {
       page.recordProbe(0, 2);
     }
 
-    assertThat(page.renderData(10 * SECOND)).contains("\"state\":\"serving\"");
+    assertThat(page.renderData(10 * SECOND, null)).contains("\"state\":\"serving\"");
   }
 
   @Test
   void showsASwitchOfControls() throws IOException {
     page.addEvent(new Event.ActionStarted(SECOND, 0, "controls off", "off", List.of()));
 
-    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
 
     assertThat(data.at("/runs/0/label").asText()).isEqualTo("controls off");
     assertThat(data.at("/timelines/bands/0/action").asBoolean()).isTrue();
@@ -111,10 +153,10 @@ class LiveStatusTest {
     addSamples(0, Metric.RIDER_ANSWERS);
     addFault(0, FaultType.KILL, List.of(0, 1));
     addFault(1, FaultType.RESTART, List.of(0));
-    assertThat(page.renderData(10 * SECOND)).contains("Active faults: kill gateway.");
+    assertThat(page.renderData(10 * SECOND, null)).contains("Active faults: kill gateway.");
 
     addFault(2, FaultType.RESTART, List.of(1));
-    assertThat(page.renderData(10 * SECOND)).contains("No fault is active.");
+    assertThat(page.renderData(10 * SECOND, null)).contains("No fault is active.");
   }
 
   private void addFault(int index, FaultType type, List<Integer> nodes) {
