@@ -58,12 +58,13 @@ enum JvmProfile {
 
   /**
    * A generator that holds hundreds of thousands of open requests. ZGC would move them all at once,
-   * and put it up to a second behind its schedule. G1 moves them in pauses of about 10 ms. By
-   * default it would answer those pauses by growing a heap that is a tenth full, and would touch
-   * the new pages within a pause. See journal/million-requests.md.
+   * and put it up to a second behind its schedule. G1 moves each once, in pauses of about 10 ms.
+   * Its heap grows only when it is full, since G1 touches new pages within a pause, and would add
+   * hundreds of megabytes at a time. See journal/million-requests.md.
    */
   COLLAPSING_GENERATOR(
-      "-XX:+UseG1GC -Xmn12m -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages"
+      "-XX:+UseG1GC -Xmn6m -XX:MaxTenuringThreshold=0 -XX:ParallelGCThreads=1"
+          + " -XX:+UseTransparentHugePages -XX:MinHeapFreeRatio=0"
           + " -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"),
 
   /** A process that a collapse fills with live objects, which a copying pause would stall. */

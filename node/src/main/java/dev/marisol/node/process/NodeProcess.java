@@ -41,6 +41,9 @@ final class NodeProcess implements NodeCommand.Handler {
    */
   private static final int MIN_COLLECTED_PRELOAD_SIZE = 10_000;
 
+  /** A collapse in the warm-up leaves this much garbage, whose pages the next one then reuses. */
+  private static final long MIN_COLLECTED_HEAP_BYTES = 128L << 20;
+
   private final NodeLaunch launch;
   private final Topology topology;
   private final Tier tier;
@@ -150,8 +153,10 @@ final class NodeProcess implements NodeCommand.Handler {
   @Override
   public void preloadCache(NodeCommand.PreloadCache preload) {
     runOnEachLoop(running -> running.preloadCache(preload.state()));
+    Runtime jvm = Runtime.getRuntime();
     if (preload.state().keys().size() + preload.state().countedKeys().size()
-        >= MIN_COLLECTED_PRELOAD_SIZE) {
+            >= MIN_COLLECTED_PRELOAD_SIZE
+        || jvm.totalMemory() - jvm.freeMemory() >= MIN_COLLECTED_HEAP_BYTES) {
       System.gc();
     }
     // A share that was learned while the warm-up filled the host would last into the measurement.

@@ -82,7 +82,7 @@ public final class LiveLoad {
                             scenario.workload().rateProfile().getMaxRate(),
                             group::sumCpuNanos,
                             load::sumSkippedCounts)
-                        .listSteps()));
+                        .listSteps(controls)));
   }
 
   /** Completes once the generators send {@code requestsPerSecond}. */

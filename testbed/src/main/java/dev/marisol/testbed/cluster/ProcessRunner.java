@@ -236,7 +236,7 @@ public final class ProcessRunner implements ChainRunner {
                   scenario.workload().rateProfile().getMaxRate(),
                   group::sumCpuNanos,
                   load::sumSkippedCounts)
-              .listSteps();
+              .listSteps(controls);
       runSequence(
           context,
           new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),

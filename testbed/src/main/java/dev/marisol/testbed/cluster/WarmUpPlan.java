@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.load.WarmUpLoad.Riders;
 import dev.marisol.testbed.phase.WarmUpStep;
@@ -24,6 +25,13 @@ final class WarmUpPlan {
   private static final Duration MEDIUM_PASS = Duration.ofSeconds(1);
   private static final Duration LONG_PASS = Duration.ofSeconds(3);
   private static final Duration OVERLOAD_DURATION = Duration.ofMillis(300);
+
+  /** A store that is this much slower collapses a chain without controls within a second. */
+  private static final double COLLAPSE_SLOWDOWN = 10;
+
+  /** With the default timeouts, the riders' last retries begin and the sockets fill by then. */
+  private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(5);
+
   private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
@@ -56,20 +64,28 @@ final class WarmUpPlan {
     previousCpuNanos = cpuNanos.getAsLong();
   }
 
-  List<WarmUpStep> listSteps() {
+  List<WarmUpStep> listSteps(ControlSet controls) {
     boolean isHighRate = requestRate >= MIN_HIGH_RATE;
+    // Any control would carry what it learns in a collapse into the measured period.
+    boolean includesCollapse = isHighRate && controls.equals(ControlSet.OFF);
     List<WarmUpStep> steps = new ArrayList<>();
     steps.add(createRisingStep(0.02));
     steps.add(createRisingStep(0.1));
     steps.add(createRisingStep(0.3));
     // Compiles the paths of a full store.
     steps.add(createSingleStep(createLoad(0.5, OVERLOAD_DURATION, Riders.BOUNDED), 2));
-    if (isHighRate) {
+    if (isHighRate && !includesCollapse) {
       steps.add(createSingleStep(createLoad(0.05, LONG_PASS, Riders.TIMING_OUT), FAST));
     }
     steps.add(createRisingStep(0.6));
     WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
     steps.add(createRisingStep(1));
+    if (includesCollapse) {
+      // Compiles the paths of a collapse, and grows the tables and heaps to its size.
+      steps.add(
+          createSingleStep(createLoad(1, COLLAPSE_DURATION, Riders.UNCHANGED), COLLAPSE_SLOWDOWN));
+      steps.add(createRisingStep(0.3));
+    }
     steps.add(new WarmUpStep(fullLoad, FAST, () -> isUnsettled(fullLoad)));
     // Leaves the controls with a measurement of the true service time.
     steps.add(createSingleStep(createLoad(0.1, MEDIUM_PASS, Riders.UNCHANGED), 1));

@@ -191,11 +191,7 @@ public final class ChainUnderTest implements SystemUnderTest {
   /** Every rider has finished, so no caller waits for a request that is still queued. */
   private CompletableFuture<?> drainQueues() {
     autoscalers.forEach(Autoscaler::stop);
-    return nodes
-        .setSlowdown(NodeBroadcast.DRAIN_SLOWDOWN_FACTOR)
-        .thenCompose(done -> nodes.commandTier(Tier.GATEWAY, cluster::expireQueue))
-        .thenCompose(done -> nodes.commandTier(Tier.BOOKING, cluster::expireQueue))
-        .thenCompose(done -> drain.waitUntilIdle("drain"));
+    return nodes.emptyQueues().thenCompose(done -> drain.waitUntilIdle("drain"));
   }
 
   private IntStream listNodesWithOldDisk() {

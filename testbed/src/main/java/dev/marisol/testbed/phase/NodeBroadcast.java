@@ -13,13 +13,20 @@ import java.util.stream.IntStream;
 /** Sends one command to many nodes while no fault is active. Killed nodes are skipped. */
 record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isRunning) {
   /** Speeds the stages up while no figure is measured, so that queues empty quickly. */
-  static final double DRAIN_SLOWDOWN_FACTOR = 0.02;
+  private static final double DRAIN_SLOWDOWN_FACTOR = 0.02;
 
   CompletableFuture<Void> setSlowdown(double factor) {
     NodeConditions conditions = NodeConditions.ofSlowdown(factor);
     return commandNodes(
         IntStream.range(0, topology.countSlots()),
         (node, onDone) -> cluster.setConditions(node, conditions, onDone));
+  }
+
+  /** Refuses what gateways and booking nodes have queued, and speeds every stage up. */
+  CompletableFuture<Void> emptyQueues() {
+    return setSlowdown(DRAIN_SLOWDOWN_FACTOR)
+        .thenCompose(done -> commandTier(Tier.GATEWAY, cluster::expireQueue))
+        .thenCompose(done -> commandTier(Tier.BOOKING, cluster::expireQueue));
   }
 
   CompletableFuture<Void> commandTier(Tier tier, BiConsumer<Integer, Runnable> command) {

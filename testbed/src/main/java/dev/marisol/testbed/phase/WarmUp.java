@@ -49,8 +49,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
     // An overload must end with the arrivals, or the retries would grow it into a collapse.
     return CompletableFuture.allOf(
         load,
-        Futures.sleep(context.loop(), durationNanos)
-            .thenCompose(elapsed -> nodes.setSlowdown(NodeBroadcast.DRAIN_SLOWDOWN_FACTOR)));
+        Futures.sleep(context.loop(), durationNanos).thenCompose(elapsed -> nodes.emptyQueues()));
   }
 
   private CompletableFuture<Void> enableShadowTrains(boolean enabled) {
