@@ -66,12 +66,16 @@ final class OpenLoopSender {
             && arrival.timeNanos() < endNanos;
         batchSize++) {
       consumer.accept(arrival);
+      if (elapsedNanos >= endNanos
+          && elapsedNanos - arrival.timeNanos() > MAX_FINAL_BACKLOG_NANOS) {
+        onEnded.run();
+        return;
+      }
       arrival = stream.findNext(horizonNanos);
     }
     next = arrival;
     long dueNanos = arrival == null ? horizonNanos : arrival.timeNanos();
-    if (elapsedNanos >= endNanos
-        && (dueNanos >= endNanos || elapsedNanos - dueNanos > MAX_FINAL_BACKLOG_NANOS)) {
+    if (elapsedNanos >= endNanos && dueNanos >= endNanos) {
       onEnded.run();
     } else if (dueNanos <= elapsedNanos) {
       // A timer would wait for the loop's next scheduled poll, which limits the rate to one batch
