@@ -146,6 +146,14 @@ public final class FailureDetector {
     startChecking();
   }
 
+  /** Undoes {@link #keepAlive}: once the endpoint answers, only calls cause further probes. */
+  public synchronized void stopKeepAlive() {
+    isKeptAlive = false;
+    if (isIdle) {
+      cancelTimer();
+    }
+  }
+
   /** Notes that a call was sent. */
   public void recordCall() {
     startChecking();

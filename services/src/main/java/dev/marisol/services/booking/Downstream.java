@@ -13,6 +13,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.AdmissionPolicy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -45,13 +46,19 @@ final class Downstream {
     this.router = KeyRouter.createInitial(topology);
   }
 
-  /** Connects to the shards of this node's cells. The others are found when a call needs them. */
+  /** Monitors the shards of this node's cells. The others are found when a call needs them. */
   void start() {
     Cells cells = router.getCells();
-    for (int cell : router.listCells(nodeIndex)) {
-      shards
-          .subList(cells.getFirstShard(cell), cells.getEndShard(cell))
-          .forEach(ShardClient::keepAlive);
+    BitSet ownShards = new BitSet();
+    router
+        .listCells(nodeIndex)
+        .forEach(cell -> ownShards.set(cells.getFirstShard(cell), cells.getEndShard(cell)));
+    for (ShardClient shard : shards) {
+      if (ownShards.get(shard.getShard())) {
+        shard.keepAlive();
+      } else {
+        shard.stopKeepAlive();
+      }
     }
   }
 
@@ -74,6 +81,8 @@ final class Downstream {
             .environment()
             .loop()
             .schedule(closeDelayNanos, cache.getEndpoint()::close);
+      } else if (cache != null) {
+        updateKeepAlive(index, cache);
       }
     }
     membership
@@ -82,7 +91,7 @@ final class Downstream {
         .listOverlaps(membership.bookingNodes().nextRanges())
         .stream()
         .filter(overlap -> overlap.otherOwner() == bookingIndex)
-        .forEach(overlap -> connectCache(overlap.owner()).getEndpoint().keepAlive());
+        .forEach(overlap -> connectCache(overlap.owner()));
   }
 
   /** Returns the index within the cache tier of the node that holds {@code key}. */
@@ -125,15 +134,22 @@ final class Downstream {
     if (cache == null) {
       cache = new CacheClient(topology.getNodeIndex(Tier.CACHE, index), calls);
       caches[index] = cache;
-      // An idle connection must not count as healthy throughout a partition. That to another cell
-      // may, since its pings would outlast the failover that opened it.
-      if (!Collections.disjoint(
-          router.listCells(nodeIndex),
-          router.listCells(topology.getNodeIndex(Tier.CACHE, index)))) {
-        cache.getEndpoint().keepAlive();
-      }
+      updateKeepAlive(index, cache);
     }
     return cache;
+  }
+
+  /**
+   * An idle connection must not count as healthy throughout a partition. One to another cell may,
+   * since its pings would outlast the failover that opened it.
+   */
+  private void updateKeepAlive(int cacheIndex, CacheClient cache) {
+    int cacheNode = topology.getNodeIndex(Tier.CACHE, cacheIndex);
+    if (Collections.disjoint(router.listCells(nodeIndex), router.listCells(cacheNode))) {
+      cache.getEndpoint().stopKeepAlive();
+    } else {
+      cache.getEndpoint().keepAlive();
+    }
   }
 
   ShardClient getShardClient(int key) {

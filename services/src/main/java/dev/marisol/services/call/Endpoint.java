@@ -71,6 +71,9 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
     client.connectIfIdle();
   }
 
+  /** Undoes {@link #keepAlive}, but leaves the connection open. */
+  public void stopKeepAlive() {}
+
   /** Ends the connection and its timers, for a node that has left its tier. */
   public void close() {
     client.close();

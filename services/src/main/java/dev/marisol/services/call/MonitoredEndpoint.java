@@ -61,6 +61,12 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
+  public void stopKeepAlive() {
+    isKeptAlive = false;
+    detector.stopKeepAlive();
+  }
+
+  @Override
   public void close() {
     detector.stop();
     super.close();

@@ -83,7 +83,7 @@ public final class ShardClient implements Destination {
   private boolean isSearching;
   private @Nullable Timer searchTimer;
   private boolean hasComplained;
-  private boolean isKeptAlive;
+  private @Nullable Timer keepAliveTimer;
 
   /** True while the client is not kept alive and has never searched. */
   private boolean isUnused = true;
@@ -181,10 +181,17 @@ public final class ShardClient implements Destination {
    * Confirms the leader regularly from now on, so that a loss is known before a request needs it.
    */
   public void keepAlive() {
-    if (!isKeptAlive) {
-      isKeptAlive = true;
+    if (keepAliveTimer == null) {
       isUnused = false;
       confirmLeader();
+    }
+  }
+
+  /** Undoes {@link #keepAlive}. */
+  public void stopKeepAlive() {
+    if (keepAliveTimer != null) {
+      keepAliveTimer.cancel();
+      keepAliveTimer = null;
     }
   }
 
@@ -195,7 +202,8 @@ public final class ShardClient implements Destination {
     } else if (idleNanos >= KEEP_ALIVE_NANOS) {
       probeReplica(leaderReplica);
     }
-    loop.schedule(KEEP_ALIVE_NANOS - idleNanos % KEEP_ALIVE_NANOS, this::confirmLeader);
+    keepAliveTimer =
+        loop.schedule(KEEP_ALIVE_NANOS - idleNanos % KEEP_ALIVE_NANOS, this::confirmLeader);
   }
 
   /** Asks every replica who leads, and repeats that until a healthy leader is known. */

@@ -60,7 +60,14 @@ final class BookingTierClient implements BalancedTier {
   }
 
   void start() {
-    listNodes(router::listCellMembers).forEach(node -> node.endpoint.keepAlive());
+    List<BookingNode> members = listNodes(router::listCellMembers);
+    for (BookingNode node : nodes.values()) {
+      if (members.contains(node)) {
+        node.endpoint.keepAlive();
+      } else {
+        node.endpoint.stopKeepAlive();
+      }
+    }
   }
 
   /** Connects to new members, and disconnects from former ones once their calls have ended. */

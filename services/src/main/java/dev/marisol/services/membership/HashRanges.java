@@ -92,12 +92,29 @@ public record HashRanges(List<Range> ranges) {
    * or these ranges if no other owner would remain.
    */
   public HashRanges removeOwners(Collection<Integer> removedOwners) {
+    return removeOwners(removedOwners, Integer.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #removeOwners(Collection)}, but only the owners with the nearest indexes get hashes:
+   * {@code receiversPerOwner} for each removed one. The nodes that call them then gain few peers.
+   */
+  public HashRanges removeOwners(Collection<Integer> removedOwners, int receiversPerOwner) {
     Map<Integer, Long> targetSizes = sumSizes();
     if (!targetSizes.keySet().removeAll(removedOwners) || targetSizes.isEmpty()) {
       return this;
     }
     long freedSize = HASH_COUNT - targetSizes.values().stream().mapToLong(size -> size).sum();
-    targetSizes.replaceAll((owner, size) -> size + freedSize / targetSizes.size());
+    Set<Integer> receivers = new TreeSet<>();
+    for (int removed : new TreeSet<>(removedOwners)) {
+      receivers.addAll(
+          targetSizes.keySet().stream()
+              .filter(owner -> !receivers.contains(owner))
+              .sorted(Comparator.comparingInt(owner -> Math.abs(owner - removed)))
+              .limit(receiversPerOwner)
+              .toList());
+    }
+    receivers.forEach(owner -> targetSizes.merge(owner, freedSize / receivers.size(), Long::sum));
     return rebalance(targetSizes);
   }
 

@@ -91,6 +91,25 @@ class HashRangesTest {
   }
 
   @Property(seed = "1", tries = 100)
+  void onlyTheNearestOwnersShareARemovedOwnersHashes(
+      @ForAll @IntRange(min = 7, max = 80) int count, @ForAll @IntRange(max = 79) int choice) {
+    int removed = choice % count;
+    HashRanges ranges = createEvenRanges(count);
+
+    HashRanges remaining = ranges.removeOwners(Set.of(removed), 6);
+
+    assertThat(
+            remaining.listOwners().stream()
+                .filter(owner -> remaining.getShare(owner) > 1.001 / count))
+        .hasSize(6)
+        .allSatisfy(
+            owner -> {
+              assertThat(owner).isBetween(removed - 6, removed + 6);
+              assertThat(remaining.getShare(owner) * count).isCloseTo(7 / 6.0, within(0.01));
+            });
+  }
+
+  @Property(seed = "1", tries = 100)
   void stepsArriveAndLimitWhatEachNodeGains(
       @ForAll @IntRange(min = 1, max = 30) int oldCount,
       @ForAll @IntRange(min = 1, max = 30) int count) {

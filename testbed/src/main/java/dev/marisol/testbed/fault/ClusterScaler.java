@@ -53,6 +53,7 @@ public final class ClusterScaler {
       ranges =
           new TierScaler(
               membership.getTier(tier),
+              settings.topology().cells(),
               loop,
               () -> settings.controls().has(Control.REFILL_PACING),
               members -> publishMembers(tier, members));

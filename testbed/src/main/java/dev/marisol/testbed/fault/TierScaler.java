@@ -24,6 +24,10 @@ final class TierScaler {
   /** In a slow start, a node gains at most its final share divided by this in each step. */
   private static final int SLOW_START_STEP_COUNT = 8;
 
+  /** The neighbours that take a drained node's keys. All nodes would connect its cell to all. */
+  private static final int RECEIVER_COUNT_WITH_CELLS = 6;
+
+  private final int receiverCount;
   private final EventLoop loop;
   private final BooleanSupplier startsSlowly;
   private final Consumer<TierMembers> publisher;
@@ -40,10 +44,12 @@ final class TierScaler {
 
   TierScaler(
       TierMembers members,
+      int cellCount,
       EventLoop loop,
       BooleanSupplier startsSlowly,
       Consumer<TierMembers> publisher) {
     this.members = members;
+    this.receiverCount = cellCount == 1 ? Integer.MAX_VALUE : RECEIVER_COUNT_WITH_CELLS;
     this.loop = loop;
     this.startsSlowly = startsSlowly;
     this.publisher = publisher;
@@ -92,7 +98,7 @@ final class TierScaler {
   private void updateTarget() {
     Set<Integer> owners = homeRanges.listOwners();
     if (owners.size() == 1 || !drainedNodes.containsAll(owners)) {
-      target = homeRanges.removeOwners(drainedNodes);
+      target = homeRanges.removeOwners(drainedNodes, receiverCount);
     } else {
       // Every node is drained. Those that the last target kept stay, unless they have no keys yet,
       // since such a node is already on its way to a stop.

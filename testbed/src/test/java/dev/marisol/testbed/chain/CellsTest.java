@@ -10,14 +10,24 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +75,23 @@ class CellsTest {
         .allMatch(promise -> promise.status() == PromiseStatus.PASS);
   }
 
+  @Test
+  void drainsAndFailoversLeaveNoPingsBetweenCells() throws Exception {
+    String faults =
+        """
+        faults:
+          - {at: 2s, type: drain, target: [gateway-3, booking-3, cache-3], duration: 1s}
+          - {at: 2s, type: pause, target: [booking-6, booking-7, booking-8], duration: 1s}
+        """;
+    String yaml = CHAIN.replace("duration: 1s", "duration: 20s") + "cache: {ttl: 5s}\n";
+    KeyRouter router =
+        KeyRouter.createInitial(ScenarioDocument.parse(yaml, "test").resolve().topology());
+
+    assertThat(listLateLinks(yaml + faults))
+        .isNotEmpty()
+        .allMatch(link -> sharesCell(router, link.get(0), link.get(1)));
+  }
+
   /** The hot key's cell gets 63% of the requests, and its gateways can serve 48% of them. */
   @Test
   void keyThatOverloadsTheGatewaysOfItsCellIsServedByOthers() throws Exception {
@@ -92,6 +119,17 @@ class CellsTest {
         .isCloseTo(readCapacity(yaml.formatted(1)), withinPercentage(25));
   }
 
+  private static boolean sharesCell(KeyRouter router, int caller, int server) {
+    Topology topology = router.getTopology();
+    return router.listCells(caller).stream()
+        .anyMatch(
+            cell ->
+                topology.getTier(server) == Tier.STORE
+                    ? router.getCells().getFirstShard(cell) <= topology.getShard(server)
+                        && topology.getShard(server) < router.getCells().getEndShard(cell)
+                    : router.listCells(server).contains(cell));
+  }
+
   private double readCapacity(String yaml) throws Exception {
     return simulate(yaml, "on", SimulationHooks.NONE)
         .periods()
@@ -114,35 +152,70 @@ class CellsTest {
           public Environment decorateEnvironment(int nodeIndex, Environment node) {
             return nodeIndex >= nodeCount
                 ? node
-                : new Environment(
-                    node.loop(),
-                    new PeerRecorder(node.transport(), nodeIndex, peersByNode),
-                    node.random(),
-                    node.replication());
+                : decorateTransport(
+                    node,
+                    server -> {
+                      peersByNode.computeIfAbsent(nodeIndex, index -> new HashSet<>()).add(server);
+                      peersByNode.computeIfAbsent(server, index -> new HashSet<>()).add(nodeIndex);
+                      return node.transport();
+                    });
           }
         });
     assertThat(peersByNode).hasSize(nodeCount);
     return peersByNode.values().stream().mapToInt(Set::size).max().orElseThrow();
   }
 
-  private RunResult simulate(String yaml, String controls, SimulationHooks hooks) throws Exception {
-    return CheckedSimulation.runAndCheck(yaml, controls, hooks, outputDirectory);
+  /** Returns the pairs of caller and server between which a ping or probe passes after 16 s. */
+  private Set<List<Integer>> listLateLinks(String yaml) throws Exception {
+    Set<List<Integer>> links = new HashSet<>();
+    simulate(
+        yaml,
+        "on",
+        new SimulationHooks() {
+          @Override
+          public void onMeasuredPeriodStart(SimulatedWorld world) {
+            world.getLoop().schedule(Duration.ofSeconds(16).toNanos(), links::clear);
+          }
+
+          @Override
+          public Environment decorateEnvironment(int nodeIndex, Environment node) {
+            return decorateTransport(
+                node,
+                server ->
+                    InterceptingTransport.interceptOutbound(
+                        node.transport(),
+                        CallInterceptor.rewriteReplies(
+                            (request, reply) -> {
+                              if (request instanceof Ping || request instanceof ReadLeader) {
+                                links.add(List.of(nodeIndex, server));
+                              }
+                              return reply;
+                            })));
+          }
+        });
+    return links;
   }
 
-  private record PeerRecorder(
-      Transport delegate, int ownIndex, Map<Integer, Set<Integer>> peersByNode)
-      implements Transport {
-    @Override
-    public void listen(Function<Connection, ConnectionHandler> acceptor) {
-      delegate.listen(acceptor);
-    }
+  /** Returns {@code node} with a transport that connects through {@code transportOfServer}. */
+  private static Environment decorateTransport(
+      Environment node, IntFunction<Transport> transportOfServer) {
+    Transport transport =
+        new Transport() {
+          @Override
+          public void listen(Function<Connection, ConnectionHandler> acceptor) {
+            node.transport().listen(acceptor);
+          }
 
-    @Override
-    public void connect(
-        int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
-      peersByNode.computeIfAbsent(ownIndex, node -> new HashSet<>()).add(nodeIndex);
-      peersByNode.computeIfAbsent(nodeIndex, node -> new HashSet<>()).add(ownIndex);
-      delegate.connect(nodeIndex, onOpen, onFailure);
-    }
+          @Override
+          public void connect(
+              int server, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+            transportOfServer.apply(server).connect(server, onOpen, onFailure);
+          }
+        };
+    return new Environment(node.loop(), transport, node.random(), node.replication());
+  }
+
+  private RunResult simulate(String yaml, String controls, SimulationHooks hooks) throws Exception {
+    return CheckedSimulation.runAndCheck(yaml, controls, hooks, outputDirectory);
   }
 }
