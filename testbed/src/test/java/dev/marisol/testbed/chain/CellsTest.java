@@ -165,9 +165,13 @@ class CellsTest {
     return peersByNode.values().stream().mapToInt(Set::size).max().orElseThrow();
   }
 
-  /** Returns the pairs of caller and server between which a ping or probe passes after 16 s. */
+  /**
+   * Returns the pairs of caller and server between which a ping or probe passes from 16 to 19 s.
+   * The read-back that follows crosses cells.
+   */
   private Set<List<Integer>> listLateLinks(String yaml) throws Exception {
     Set<List<Integer>> links = new HashSet<>();
+    Set<List<Integer>> lateLinks = new HashSet<>();
     simulate(
         yaml,
         "on",
@@ -175,6 +179,9 @@ class CellsTest {
           @Override
           public void onMeasuredPeriodStart(SimulatedWorld world) {
             world.getLoop().schedule(Duration.ofSeconds(16).toNanos(), links::clear);
+            world
+                .getLoop()
+                .schedule(Duration.ofSeconds(19).toNanos(), () -> lateLinks.addAll(links));
           }
 
           @Override
@@ -193,7 +200,7 @@ class CellsTest {
                             })));
           }
         });
-    return links;
+    return lateLinks;
   }
 
   /** Returns {@code node} with a transport that connects through {@code transportOfServer}. */
