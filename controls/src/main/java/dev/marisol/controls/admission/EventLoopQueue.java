@@ -158,7 +158,9 @@ public final class EventLoopQueue {
       retrySlotCount = pacedSlotCount;
     }
     if (priority.isDemoted()) {
-      boolean hasSlot = reservedCount + demotedReservedCount < countSlots(priority);
+      // A loop that cannot even decode all that arrives has no room for such work.
+      boolean hasSlot =
+          unreadNanos == 0 && reservedCount + demotedReservedCount < countSlots(priority);
       demotedReservedCount += hasSlot ? 1 : 0;
       return hasSlot;
     }

@@ -4,13 +4,13 @@ package dev.marisol.controls.fairness;
  * Measures how many new clients per second one class of requests, such as the bookings, can take.
  *
  * <pre>
- * rate = capacity / (answers per admitted client) * (1 - backlog / DRAIN_SECONDS)
+ * rate = 0.97 * capacity / (answers per admitted client) * (1 - backlog / DRAIN_SECONDS)
  * </pre>
  *
  * <p>The capacity is the rate of answers while requests are shed, and grows ever faster while none
  * is. The backlog is the shed clients, who return once a second, in seconds of that capacity. For
- * example, with 1,000 answers/s, 4 answers per client and 500 sheds/s, the rate is {@code 250 * (1
- * - 0.5 / 5)}, or 225 clients/s. Not thread-safe.
+ * example, with 1,000 answers/s, 4 answers per client and 500 sheds/s, the rate is {@code 0.97 *
+ * 250 * (1 - 0.5 / 5)}, or 218 clients/s. Not thread-safe.
  */
 final class AdmissionRate {
   /**
@@ -88,17 +88,8 @@ final class AdmissionRate {
     return getSteadyRate() * Math.max(0, 1 - shedRate / capacity / DRAIN_SECONDS);
   }
 
-  /** Takes the present rate of answers as the capacity, unless one is known. */
-  void assumeSaturation() {
-    capacity = Double.isInfinite(capacity) ? Math.max(1, answerRate) : capacity;
-  }
-
   void forgetCapacity() {
     capacity = Double.POSITIVE_INFINITY;
-  }
-
-  boolean isSaturated() {
-    return wasSaturated;
   }
 
   private void updateCost(double seconds, int admissionCount) {

@@ -14,9 +14,11 @@ import java.util.Arrays;
  *
  * <p>A client is <i>heavy</i> if it has more than {@code burstCount} recent requests, in a count
  * that halves every 8.6 s. Its requests are {@linkplain Priority#ofDemotion demoted}, critical ones
- * included. Until something is shed they only lose part of the allowance for bursts. After that
- * they lose one more level for each doubling of the count. If all clients are heavy, as behind one
- * address, the counts are compared with those of the lightest.
+ * included. A shed request counts four times. Until something is shed they only lose part of the
+ * allowance for bursts. After that they lose one more level for each doubling of the count. If all
+ * clients are heavy, as behind one address, the counts are compared with those of the lightest.
+ * Heavy clients with under an eighth of the requests and of the sheds are not the cause of an
+ * overload, and count as light.
  *
  * <p>Among light clients, one with a recent request ranks above a new one, so that a journey that
  * has begun finishes. A hash of the client orders each of those two groups, so every step and every
@@ -41,6 +43,17 @@ public final class ClientRanker {
   /** The lightest clients that count sent at least this share of the last window's requests. */
   private static final double MIN_LIGHTEST_SHARE = 1.0 / 1024;
 
+  /**
+   * Heavy clients that have less than this share of the requests and of the sheds do not cause the
+   * overload. They may be people with long journeys, beside bots that keep changing their identity.
+   */
+  private static final double MIN_HEAVY_SHARE = 0.125;
+
+  private static final int SHED_SMOOTHING_COUNT = 128;
+
+  /** What a shed adds to its client's count, so that one who keeps sending is soon heavy. */
+  private static final int SHED_COUNT = 3;
+
   // The ranks of light clients. All are above that of an anonymous request, which is 0.5.
   private static final double MIN_NEW_RANK = 0.51;
   private static final double MIN_KNOWN_RANK = 0.8;
@@ -58,6 +71,8 @@ public final class ClientRanker {
   private volatile long overloadEndNanos;
   private volatile int lightestClass;
   private volatile long hourHash;
+  private volatile double heavyRequestShare;
+  private volatile double heavyShedShare;
 
   /** Creates a ranker with the default {@code burstCount} and the system's clocks. */
   public ClientRanker() {
@@ -96,7 +111,7 @@ public final class ClientRanker {
     if (nowNanos - windowEndNanos >= 0) {
       startWindow(nowNanos);
     }
-    int count = clientId == ClientIds.ANONYMOUS ? 0 : table.recordRequest(clientId, nowNanos);
+    int count = clientId == ClientIds.ANONYMOUS ? 0 : table.addCount(clientId, 1, nowNanos);
     requestCounts[getWeightClass(count)]++;
     return selectPriority(clientId, count, priority, nowNanos);
   }
@@ -109,9 +124,14 @@ public final class ClientRanker {
         : selectPriority(clientId, table.getCount(clientId, nowNanos) + 1, priority, nowNanos);
   }
 
-  /** Reports that a request was shed, here or by a later server. */
-  public void recordShed() {
-    overloadEndNanos = clock.nanoTime() + OVERLOAD_NANOS;
+  /** Reports that a request of {@code clientId} was shed, here or by a later server. */
+  public void recordShed(long clientId) {
+    long nowNanos = clock.nanoTime();
+    overloadEndNanos = nowNanos + OVERLOAD_NANOS;
+    boolean isHeavy =
+        clientId != ClientIds.ANONYMOUS
+            && table.addCount(clientId, SHED_COUNT, nowNanos) > burstCount;
+    heavyShedShare += ((isHeavy ? 1 : 0) - heavyShedShare) / SHED_SMOOTHING_COUNT;
   }
 
   private Priority selectPriority(long clientId, int count, Priority priority, long nowNanos) {
@@ -119,20 +139,27 @@ public final class ClientRanker {
       return priority;
     }
     if (count <= burstCount) {
-      return priority.equals(Priority.NORMAL) ? rankLightClient(clientId, count > 1) : priority;
+      return rankLightClient(clientId, count, priority);
     }
     // Equally heavy clients can be in two adjacent classes.
     int excess = getWeightClass(count) - (lightestClass == 0 ? 0 : lightestClass + 1);
     if (excess <= 0) {
       return priority;
     }
-    boolean isOverloaded = nowNanos - overloadEndNanos < 0;
-    return Priority.ofDemotion(isOverloaded ? Math.min(1 + excess, Priority.MAX_DEMOTION) : 1);
+    if (nowNanos - overloadEndNanos >= 0) {
+      return Priority.ofDemotion(1);
+    }
+    return Math.max(heavyRequestShare, heavyShedShare) >= MIN_HEAVY_SHARE
+        ? Priority.ofDemotion(Math.min(1 + excess, Priority.MAX_DEMOTION))
+        : rankLightClient(clientId, count, priority);
   }
 
-  private Priority rankLightClient(long clientId, boolean isKnown) {
+  private Priority rankLightClient(long clientId, int count, Priority priority) {
+    if (!priority.equals(Priority.NORMAL)) {
+      return priority;
+    }
     double fraction = (ClientIds.mixBits(clientId ^ hourHash) >>> Integer.SIZE) * 0x1p-32;
-    return Priority.ofRank((isKnown ? MIN_KNOWN_RANK : MIN_NEW_RANK) + RANK_RANGE * fraction);
+    return Priority.ofRank((count > 1 ? MIN_KNOWN_RANK : MIN_NEW_RANK) + RANK_RANGE * fraction);
   }
 
   /** Returns 0 up to {@code burstCount}, 1 up to twice that, 2 up to four times that, and so on. */
@@ -148,13 +175,15 @@ public final class ClientRanker {
     }
     windowEndNanos = nowNanos + WINDOW_NANOS;
     hourHash = ClientIds.mixBits(~(wallClock.millis() / HOURS.toMillis(1)));
-    double minCount = MIN_LIGHTEST_SHARE * Arrays.stream(requestCounts).sum();
+    int[] counts = requestCounts.clone();
+    Arrays.fill(requestCounts, 0);
+    int totalCount = Arrays.stream(counts).sum();
+    heavyRequestShare = (double) (totalCount - counts[0]) / Math.max(1, totalCount);
     int weightClass = 0;
-    int lighterCount = requestCounts[0];
-    while (lighterCount < minCount) {
-      lighterCount += requestCounts[++weightClass];
+    int lighterCount = counts[0];
+    while (lighterCount < MIN_LIGHTEST_SHARE * totalCount) {
+      lighterCount += counts[++weightClass];
     }
     lightestClass = weightClass;
-    Arrays.fill(requestCounts, 0);
   }
 }

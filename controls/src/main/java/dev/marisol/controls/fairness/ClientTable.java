@@ -33,12 +33,12 @@ final class ClientTable {
     entries = new long[entryCount];
   }
 
-  /** Counts a request, and returns the client's count, which includes it. */
-  int recordRequest(long clientId, long nowNanos) {
+  /** Adds {@code increment} to the client's count, and returns the sum. */
+  int addCount(long clientId, int increment, long nowNanos) {
     long hash = ClientIds.mixBits(clientId);
     int tick = toTick(nowNanos);
     int index = findEntry(hash);
-    int count = index < 0 ? 1 : Math.min(MAX_COUNT, decayCount(entries[index], tick) + 1);
+    int count = Math.min(MAX_COUNT, increment + (index < 0 ? 0 : decayCount(entries[index], tick)));
     entries[index < 0 ? selectVictim(hash, tick) : index] =
         (hash >>> FINGERPRINT_SHIFT << FINGERPRINT_SHIFT) | ((long) count << COUNT_SHIFT) | tick;
     return count;

@@ -10,17 +10,17 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts between a {@link Ticket} and its text: both times and 128 bits of their HMAC-SHA256, in
- * hexadecimal. The signature also covers the client id, so only its owner can use a ticket. Not
+ * Converts between a {@link Ticket} and its text: its components and 128 bits of their HMAC-SHA256,
+ * in hexadecimal. The signature also covers the client id, so only its owner can use a ticket. Not
  * thread-safe.
  */
 final class TicketSigner {
   static final int MIN_KEY_BYTES = 16;
 
   private static final String ALGORITHM = "HmacSHA256";
-  private static final int TIMES_BYTES = 2 * Long.BYTES;
+  private static final int FIELD_BYTES = 2 * Long.BYTES + 1;
   private static final int SIGNATURE_BYTES = 16;
-  private static final int TEXT_LENGTH = 2 * (TIMES_BYTES + SIGNATURE_BYTES);
+  private static final int TEXT_LENGTH = 2 * (FIELD_BYTES + SIGNATURE_BYTES);
   private static final HexFormat HEX = HexFormat.of();
 
   private final Mac mac;
@@ -50,20 +50,21 @@ final class TicketSigner {
       return null;
     }
     byte[] bytes = HEX.parseHex(text);
-    ByteBuffer times = ByteBuffer.wrap(bytes);
-    Ticket ticket = new Ticket(times.getLong(), times.getLong());
+    ByteBuffer fields = ByteBuffer.wrap(bytes);
+    Ticket ticket = new Ticket(fields.getLong(), fields.getLong(), fields.get() != 0);
     return MessageDigest.isEqual(bytes, signTicket(ticket, clientId)) ? ticket : null;
   }
 
   private byte[] signTicket(Ticket ticket, long clientId) {
     byte[] signed =
-        ByteBuffer.allocate(TIMES_BYTES + Long.BYTES)
+        ByteBuffer.allocate(FIELD_BYTES + Long.BYTES)
             .putLong(ticket.arrivalMillis())
             .putLong(ticket.admissionMillis())
+            .put((byte) (ticket.isCounted() ? 1 : 0))
             .putLong(clientId)
             .array();
-    byte[] bytes = Arrays.copyOf(signed, TIMES_BYTES + SIGNATURE_BYTES);
-    System.arraycopy(mac.doFinal(signed), 0, bytes, TIMES_BYTES, SIGNATURE_BYTES);
+    byte[] bytes = Arrays.copyOf(signed, FIELD_BYTES + SIGNATURE_BYTES);
+    System.arraycopy(mac.doFinal(signed), 0, bytes, FIELD_BYTES, SIGNATURE_BYTES);
     return bytes;
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.controls.fairness;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues new clients while a service is overloaded, and admits them in the order of their first
- * arrival, at the rate that {@link AdmissionRate} measures. Until requests are shed it admits
- * everyone.
+ * arrival. Until requests are shed it admits everyone.
  *
- * <p>A waiting client holds a signed ticket with its arrival time, so servers share only a key and
- * the time of day. Each server releases the arrival times in order. A client that has been admitted
- * passes until it has been idle for 10 minutes. If one of its requests is shed all the same, it
- * gets a ticket for the front of the queue, so that its journey still finishes.
+ * <p>A waiting client holds a signed ticket with its arrival time, and returns with it when told
+ * to. So servers share only a key and the time of day. A token bucket admits new clients at the
+ * rate that {@link AdmissionRate} measures. Only the oldest tickets may take a token: each second
+ * the server sets the age that the tickets of the last second, 1.5 times as many as it can admit,
+ * had reached. Clients that have left, or that return to another server, therefore hold up nobody.
+ *
+ * <p>An admitted client passes until it has been idle for 10 minutes. If one of its requests is
+ * shed all the same, it gets a ticket that passes everywhere, so that its journey still finishes.
  *
  * <p>Call {@link #findWait} for each request. If that admits it, report its reply to {@link
  * #recordAnswer} or {@link #recordShed}. It takes 2.3 MiB. Thread-safe. See
@@ -28,42 +32,36 @@ public final class WaitingRoom {
   /** The request and response header that holds a ticket. */
   public static final String TICKET_HEADER = "Queue-Ticket";
 
-  /** The shortest key. */
+  /** The length of the shortest key. */
   public static final int MIN_KEY_BYTES = TicketSigner.MIN_KEY_BYTES;
 
   private static final int ADMITTED_ENTRY_COUNT = 1 << 18;
   private static final long SESSION_MILLIS = MINUTES.toMillis(10);
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
-  /**
-   * Tickets are released at the rate of admissions plus {@code credit / RELEASE_SECONDS}. A
-   * released client takes about a second to return and spend its credit, and one who has left never
-   * does.
-   */
-  private static final double RELEASE_SECONDS = 3;
+  /** The size of the token bucket, in seconds of the admission rate. */
+  private static final double BURST_SECONDS = 1;
 
-  /** Bounds the credit while nobody waits, in seconds of the admission rate. */
-  private static final double BURST_SECONDS = 0.5;
+  private static final double MIN_BURST_COUNT = 2;
 
-  /** Bounds the credit while few released clients return, in seconds of the admission rate. */
-  private static final double MAX_CREDIT_SECONDS = 30;
+  /** Of the bucket, for tickets above the minimum age. One that is 1 s older may use half of it. */
+  private static final double RESERVED_SHARE = 0.5;
 
-  /** Bounds the negative credit, in the same unit. */
-  private static final double MAX_DEBT_SECONDS = 1;
-
-  /** The time constant of the average rate of releases, which estimates a wait. */
-  private static final double ESTIMATE_SECONDS = 5;
+  /** More would disorder the queue, and fewer would leave tokens unused. */
+  private static final double ELIGIBLE_PER_ADMISSION = 1.5;
 
   /** A client returns within this share of its estimated wait, in case the queue speeds up. */
   private static final double RETRY_SHARE = 0.75;
 
+  private static final long MIN_RETRY_MILLIS = 1000;
   private static final long MAX_RETRY_SECONDS = 16;
+  private static final long MAX_ESTIMATE_MILLIS = HOURS.toMillis(24);
 
-  /** An arrival time that every server has released. */
-  private static final long FRONT_MILLIS = 0;
+  /** The arrival time in the ticket of an admitted client. */
+  private static final long ADMITTED_MILLIS = 0;
 
-  /** The overload has ended once nobody has waited and nothing was saturated for this long. */
-  private static final double CLOSING_SECONDS = 10;
+  /** The overload has ended once nobody was told to wait for this long. */
+  private static final long CLOSING_NANOS = SECONDS.toNanos(MAX_RETRY_SECONDS + 1);
 
   /**
    * What to tell a client that must wait.
@@ -77,22 +75,23 @@ public final class WaitingRoom {
   private final NanoClock clock;
   private final InstantSource wallClock;
   private final long startMillis;
-  private final TicketQueue queue;
+  private final TicketCounter ticketCounter;
+  private final AgeHistogram ages = new AgeHistogram();
   private final ClientTable admittedClients = new ClientTable(ADMITTED_ENTRY_COUNT);
   private final AdmissionRate criticalRate = new AdmissionRate();
   private final AdmissionRate otherRate = new AdmissionRate();
 
-  /** The clients that may still be admitted. Ticket holders can make it negative. */
-  private double credit = Double.POSITIVE_INFINITY;
+  /** Clients per second, or infinity without an overload. */
+  private double admissionRate = Double.POSITIVE_INFINITY;
 
-  /** When the last known client with a ticket from before {@link #startMillis} is admitted. */
-  private long inheritedEndMillis;
-
-  private boolean hasInheritedQueue;
-  private double idleSeconds;
-  private double releaseRate;
+  private double tokenCount;
+  private long minAgeMillis;
   private int admissionCount;
+  private long refillNanos;
   private long periodStartNanos;
+  private long agesStartNanos;
+  private long lastWaitNanos;
+  private long lastDeferralNanos;
 
   /** Creates a waiting room with the system's clocks. */
   public WaitingRoom(byte[] key) {
@@ -110,35 +109,44 @@ public final class WaitingRoom {
     this.clock = clock;
     this.wallClock = wallClock;
     startMillis = wallClock.millis();
-    queue = new TicketQueue(startMillis);
-    periodStartNanos = clock.nanoTime();
+    ticketCounter = new TicketCounter(startMillis);
+    refillNanos = clock.nanoTime();
+    periodStartNanos = refillNanos;
+    agesStartNanos = refillNanos;
+    lastWaitNanos = refillNanos;
+    lastDeferralNanos = refillNanos - CLOSING_NANOS;
   }
 
   /**
    * Returns null if the request is admitted.
    *
    * @param ticketText a forged or expired ticket, or that of another client, counts as none
-   * @param priority a demoted client tends to ignore its tickets, so they delay nobody
+   * @param priority the ticket of a demoted client delays nobody, however often it is presented
    */
   public synchronized @Nullable Wait findWait(
       long clientId, @Nullable CharSequence ticketText, Priority priority) {
     long nowNanos = advanceTime();
     if (admittedClients.getIdleNanos(clientId, nowNanos) > MILLISECONDS.toNanos(SESSION_MILLIS)) {
-      Wait wait = findWaitOfNewClient(clientId, ticketText, priority);
-      if (wait != null) {
-        return wait;
+      Ticket ticket = findValidTicket(ticketText, clientId);
+      if (ticket == null || ticket.arrivalMillis() != ADMITTED_MILLIS) {
+        Wait wait =
+            ticket == null
+                ? findWaitOfArrival(clientId)
+                : findWaitOfTicket(clientId, ticket, priority);
+        if (wait != null) {
+          lastWaitNanos = nowNanos;
+          return wait;
+        }
+        admissionCount++;
       }
-      credit--;
-      admissionCount++;
     }
-    admittedClients.recordRequest(clientId, nowNanos);
+    admittedClients.addCount(clientId, 1, nowNanos);
     return null;
   }
 
   /** Returns whether clients wait, so that a request without an identity must not pass them. */
   public synchronized boolean hasWaitingClients() {
-    advanceTime();
-    return !queue.isEmpty();
+    return advanceTime() - lastDeferralNanos < MILLISECONDS.toNanos(2 * MIN_RETRY_MILLIS);
   }
 
   /** Reports that an admitted request was answered. */
@@ -157,95 +165,134 @@ public final class WaitingRoom {
       return null;
     }
     getRate(priority).recordShed();
-    return createWait(clientId, new Ticket(FRONT_MILLIS, wallClock.millis()), 0);
+    lastWaitNanos = clock.nanoTime();
+    long nowMillis = wallClock.millis();
+    return createWait(
+        clientId, new Ticket(ADMITTED_MILLIS, nowMillis, /* isCounted= */ true), nowMillis);
   }
 
-  private @Nullable Wait findWaitOfNewClient(
-      long clientId, @Nullable CharSequence ticketText, Priority priority) {
+  private @Nullable Wait findWaitOfArrival(long clientId) {
+    if (!isOverloaded() || (!hasWaitingClients() && tryTakeToken(0))) {
+      return null;
+    }
     long nowMillis = wallClock.millis();
-    queue.advanceTime(nowMillis);
-    Ticket ticket = signer.parseTicket(ticketText, clientId);
-    if (ticket == null || nowMillis - ticket.admissionMillis() > SESSION_MILLIS) {
-      if (queue.isEmpty() && credit >= 1 && nowMillis >= inheritedEndMillis) {
-        return null;
-      }
-      if (!priority.isDemoted()) {
-        queue.recordTicket();
-      }
-      return estimateWait(clientId, nowMillis, nowMillis);
+    long admissionMillis = estimateAdmissionMillis(nowMillis, nowMillis);
+    return createWait(
+        clientId, new Ticket(nowMillis, admissionMillis, /* isCounted= */ false), nowMillis);
+  }
+
+  private @Nullable Wait findWaitOfTicket(long clientId, Ticket ticket, Priority priority) {
+    long nowMillis = wallClock.millis();
+    long arrivalMillis = ticket.arrivalMillis();
+    // This server has not counted the tickets from before its start, so it keeps their estimates.
+    boolean isInherited = arrivalMillis < startMillis;
+    if (!isOverloaded()) {
+      return isInherited && ticket.admissionMillis() > nowMillis
+          ? createWait(clientId, ticket, nowMillis)
+          : null;
     }
-    // This server has not counted the tickets from before its start, so it trusts their estimates.
-    if (ticket.arrivalMillis() < startMillis) {
-      long waitMillis = ticket.admissionMillis() - nowMillis;
-      if (waitMillis <= 0 || ticket.arrivalMillis() == FRONT_MILLIS) {
-        return null;
+    if (!priority.isDemoted()) {
+      ages.recordAge(nowMillis - arrivalMillis);
+      if (!ticket.isCounted()) {
+        ticketCounter.recordTicket(arrivalMillis);
       }
-      inheritedEndMillis = Math.max(inheritedEndMillis, ticket.admissionMillis());
-      return createWait(clientId, ticket, waitMillis);
     }
-    // A server that is ahead of the others would otherwise admit all of their clients too.
-    return queue.countWaiting(ticket.arrivalMillis()) > 0
-            || credit < -MAX_DEBT_SECONDS * getSteadyRate()
-        ? estimateWait(clientId, ticket.arrivalMillis(), nowMillis)
+    long excessMillis = nowMillis - arrivalMillis - minAgeMillis;
+    if (excessMillis >= 0 && tryTakeToken(excessMillis)) {
+      return null;
+    }
+    if (!priority.isDemoted()) {
+      lastDeferralNanos = clock.nanoTime();
+    }
+    long admissionMillis =
+        Math.max(
+            isInherited ? ticket.admissionMillis() : nowMillis,
+            estimateAdmissionMillis(arrivalMillis, nowMillis));
+    return createWait(
+        clientId, new Ticket(arrivalMillis, admissionMillis, /* isCounted= */ true), nowMillis);
+  }
+
+  private @Nullable Ticket findValidTicket(@Nullable CharSequence text, long clientId) {
+    Ticket ticket = signer.parseTicket(text, clientId);
+    return ticket != null && wallClock.millis() - ticket.admissionMillis() <= SESSION_MILLIS
+        ? ticket
         : null;
   }
 
-  private Wait estimateWait(long clientId, long arrivalMillis, long nowMillis) {
-    double seconds = queue.countWaiting(arrivalMillis) / Math.max(getSteadyRate(), releaseRate);
-    long waitMillis = (long) Math.min(1000 * seconds, (double) TicketQueue.MAX_WAIT_MILLIS);
-    waitMillis += Math.max(0, inheritedEndMillis - nowMillis);
-    return createWait(clientId, new Ticket(arrivalMillis, nowMillis + waitMillis), waitMillis);
+  /** {@code excessMillis} is the age of the client's ticket less the minimum age. */
+  private boolean tryTakeToken(long excessMillis) {
+    double reservedCount =
+        (getBucketSize() - 1) * RESERVED_SHARE / (1 + (double) excessMillis / MIN_RETRY_MILLIS);
+    if (tokenCount < reservedCount + 1) {
+      return false;
+    }
+    tokenCount--;
+    return true;
   }
 
-  private Wait createWait(long clientId, Ticket ticket, long waitMillis) {
-    long retrySeconds = MILLISECONDS.toSeconds((long) (RETRY_SHARE * (double) waitMillis));
+  private long estimateAdmissionMillis(long arrivalMillis, long nowMillis) {
+    long aheadCount = ticketCounter.countTickets(nowMillis - minAgeMillis, arrivalMillis);
+    return nowMillis
+        + MIN_RETRY_MILLIS
+        + Math.min(MAX_ESTIMATE_MILLIS, (long) (1000.0 * (double) aheadCount / getSteadyRate()));
+  }
+
+  private Wait createWait(long clientId, Ticket ticket, long nowMillis) {
+    Duration estimatedWait = Duration.ofMillis(ticket.admissionMillis() - nowMillis);
+    long maxSeconds = ticket.isCounted() ? MAX_RETRY_SECONDS : 1;
+    long retrySeconds =
+        Math.min(maxSeconds, (long) (RETRY_SHARE * (double) estimatedWait.toSeconds()));
     return new Wait(
         signer.formatTicket(ticket, clientId),
-        Duration.ofMillis(waitMillis),
-        Duration.ofSeconds(
-            Long.highestOneBit(Math.max(1, Math.min(retrySeconds, MAX_RETRY_SECONDS)))));
+        estimatedWait,
+        Duration.ofSeconds(Long.highestOneBit(Math.max(1, retrySeconds))));
   }
 
-  /** Ends the current period if it is over, and returns the time. */
+  /** Brings the rate, the minimum age and the tokens up to date, and returns the time. */
   private long advanceTime() {
     long nowNanos = clock.nanoTime();
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      endPeriod((double) (nowNanos - periodStartNanos) / (double) SECONDS.toNanos(1));
-      periodStartNanos = nowNanos;
+      updateRate(nowNanos);
     }
+    double agesSeconds = toSeconds(nowNanos - agesStartNanos);
+    if (agesSeconds >= 1) {
+      minAgeMillis = ages.findAgeMillis(ELIGIBLE_PER_ADMISSION * getSteadyRate() * agesSeconds);
+      ages.clear();
+      agesStartNanos = nowNanos;
+    }
+    tokenCount =
+        isOverloaded()
+            ? Math.min(
+                getBucketSize(), tokenCount + admissionRate * toSeconds(nowNanos - refillNanos))
+            : 0;
+    refillNanos = nowNanos;
     return nowNanos;
   }
 
-  private void endPeriod(double seconds) {
+  private void updateRate(long nowNanos) {
+    double seconds = toSeconds(nowNanos - periodStartNanos);
+    periodStartNanos = nowNanos;
+    ticketCounter.advanceTime(wallClock.millis());
     criticalRate.endPeriod(seconds, admissionCount);
     otherRate.endPeriod(seconds, admissionCount);
     admissionCount = 0;
-    if (wallClock.millis() < inheritedEndMillis) {
-      hasInheritedQueue = true;
-      return;
-    }
-    if (hasInheritedQueue) {
-      hasInheritedQueue = false;
-      credit = 0;
-      criticalRate.assumeSaturation();
-      otherRate.assumeSaturation();
-    }
-    boolean isIdle = queue.isEmpty() && !criticalRate.isSaturated() && !otherRate.isSaturated();
-    idleSeconds = isIdle ? idleSeconds + seconds : 0;
-    if (idleSeconds > CLOSING_SECONDS) {
+    if (nowNanos - lastWaitNanos > CLOSING_NANOS) {
       criticalRate.forgetCapacity();
       otherRate.forgetCapacity();
     }
-    double rate = Math.min(criticalRate.getCurrentRate(), otherRate.getCurrentRate());
-    if (Double.isInfinite(credit) && !Double.isInfinite(rate)) {
-      credit = 0;
-    }
-    double creditSeconds = queue.isEmpty() ? BURST_SECONDS : MAX_CREDIT_SECONDS;
-    credit = Math.min(credit + rate * seconds, Math.max(1, rate * creditSeconds));
-    double releasedCount =
-        queue.releaseTickets(Math.max(0, rate + credit / RELEASE_SECONDS) * seconds);
-    releaseRate +=
-        (1 - StrictMath.exp(-seconds / ESTIMATE_SECONDS)) * (releasedCount / seconds - releaseRate);
+    admissionRate = Math.min(criticalRate.getCurrentRate(), otherRate.getCurrentRate());
+  }
+
+  private boolean isOverloaded() {
+    return Double.isFinite(admissionRate);
+  }
+
+  private double getBucketSize() {
+    return Math.max(MIN_BURST_COUNT, BURST_SECONDS * getSteadyRate());
+  }
+
+  private static double toSeconds(long nanos) {
+    return (double) nanos / (double) SECONDS.toNanos(1);
   }
 
   private double getSteadyRate() {

@@ -33,7 +33,7 @@ final class OnSaleModel {
    * @param capacity the journeys per second that the server can take
    * @param readCost the server's time for a read, relative to that for a booking
    * @param routing when a client changes its gateway
-   * @param leavingShare the share of the clients that give up when they are told to wait
+   * @param maxWaitSeconds the wait for admission after which a client gives up
    */
   record Shape(
       double capacity,
@@ -42,7 +42,7 @@ final class OnSaleModel {
       double readCost,
       double thinkSeconds,
       Routing routing,
-      double leavingShare) {}
+      double maxWaitSeconds) {}
 
   /** One journey. A time is NaN until it has happened. */
   final class Client {
@@ -88,9 +88,9 @@ final class OnSaleModel {
       ticket = wait.ticket();
       if (waitCount++ == 0) {
         firstEstimateSeconds = wait.estimatedWait().toMillis() / 1e3;
-        if (stepIndex == 0 && random.nextDouble() < shape.leavingShare) {
-          return;
-        }
+      }
+      if (stepIndex == 0 && getSeconds() - arrivalSeconds > shape.maxWaitSeconds) {
+        return;
       }
       clock.schedule(wait.retryAfter().toNanos(), this::sendRequest);
     }

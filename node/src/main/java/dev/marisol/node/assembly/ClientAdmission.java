@@ -70,7 +70,7 @@ final class ClientAdmission {
    */
   boolean tryShedRead(LoopAdmission admission, long clientId, boolean isRetry) {
     Priority priority =
-        ranker != null && admission.isSaturated()
+        ranker != null && admission.wasRecentlySaturated()
             ? ranker.predictPriority(clientId, Priority.NORMAL)
             : Priority.NORMAL;
     if ((room != null && clientId != ClientIds.ANONYMOUS && !priority.isDemoted())
@@ -79,7 +79,7 @@ final class ClientAdmission {
     }
     rankRequest(clientId, Priority.NORMAL);
     if (ranker != null) {
-      ranker.recordShed();
+      ranker.recordShed(clientId);
     }
     return true;
   }
@@ -112,10 +112,11 @@ final class ClientAdmission {
   private Message recordReply(long clientId, Priority priority, Message reply) {
     Message plainReply = RoutedRefusal.removeRoute(reply);
     if (plainReply == Refusal.SHED || plainReply == Refusal.LOCAL_SHED) {
-      if (ranker != null) {
-        ranker.recordShed();
-      }
       WaitingRoom.Wait wait = room == null ? null : room.recordShed(clientId, priority);
+      if (ranker != null) {
+        // A client that is asked to return is not counted for it.
+        ranker.recordShed(wait == null ? clientId : ClientIds.ANONYMOUS);
+      }
       return wait == null ? reply : toQueued(wait);
     }
     if (room != null && !(plainReply instanceof Refusal)) {

@@ -1,5 +1,7 @@
 package dev.marisol.node.assembly;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
@@ -31,6 +33,14 @@ final class LoopAdmission implements RequestHandler {
   /** Of {@code max_staleness}, for a read's waits. The rest is for the age of its answer. */
   private static final double STALENESS_SHARE = 0.6;
 
+  /**
+   * A loop under a CPU quota does not lag until it has spent the quota, and then stalls. So demoted
+   * reads are refused for this long after saturation, for each level of demotion beyond the first.
+   */
+  private static final long WITHHOLDING_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final Priority HEAVIEST_PRIORITY = Priority.ofDemotion(Priority.MAX_DEMOTION);
+
   private final EventLoopQueue queue;
   private final boolean isGateway;
   private final long riderTimeoutNanos;
@@ -39,6 +49,7 @@ final class LoopAdmission implements RequestHandler {
   private final RequestHandler next;
   private final NanoClock clock;
   private long hedgingEndNanos;
+  private long saturatedAtNanos;
 
   LoopAdmission(
       ChainSettings settings,
@@ -59,6 +70,7 @@ final class LoopAdmission implements RequestHandler {
     this.next = next;
     clock = loop;
     hedgingEndNanos = loop.nanoTime();
+    saturatedAtNanos = hedgingEndNanos - Priority.MAX_DEMOTION * WITHHOLDING_NANOS;
   }
 
   @Override
@@ -89,15 +101,24 @@ final class LoopAdmission implements RequestHandler {
 
   /** Returns true, and counts a shed, if the next read is to be refused without being decoded. */
   boolean tryShedRead(Priority priority, boolean isRetry) {
-    if (queue.tryReserveSlot(priority, isRetry)) {
+    if (!isWithheld(priority) && queue.tryReserveSlot(priority, isRetry)) {
       return false;
     }
     countShed(metrics, isGateway);
     return true;
   }
 
-  boolean isSaturated() {
-    return queue.isSaturated();
+  /** Returns whether the priority of a read can affect {@link #tryShedRead}. */
+  boolean wasRecentlySaturated() {
+    if (queue.isSaturated()) {
+      saturatedAtNanos = clock.nanoTime();
+    }
+    return isWithheld(HEAVIEST_PRIORITY);
+  }
+
+  private boolean isWithheld(Priority priority) {
+    return priority.getDemotion() > 1
+        && clock.nanoTime() - saturatedAtNanos < WITHHOLDING_NANOS * (priority.getDemotion() - 1);
   }
 
   /** Notes a request that its rider has marked as a retry or hedge. */

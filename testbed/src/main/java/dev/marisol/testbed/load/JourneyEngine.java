@@ -177,6 +177,7 @@ final class JourneyEngine {
 
   private void waitOrGiveUp(RiderState rider, Queued queued, long nowNanos) {
     rider.ticket = queued.ticket();
+    rider.gateway = getDraws(rider).drawGatewayAfterWait(rider);
     if (rider.waitStartNanos == RiderState.NOT_WAITING) {
       rider.waitStartNanos = nowNanos;
     }

@@ -30,11 +30,13 @@ final class PopulationDraws {
   private static final long THINK_TIME_STREAM = 4L << 32;
   private static final long REFRESH_STREAM = 5L << 32;
   private static final long ATTEMPT_STREAM = 6L << 32;
+  private static final long GATEWAY_STREAM = 7L << 32;
 
   private final Population population;
   private final long seed;
   private final int riderCount;
   private final int seatCount;
+  private final int gatewayCount;
   private final List<Journey.Step> steps;
 
   /** For each request of the journey, the index of its step. */
@@ -47,6 +49,7 @@ final class PopulationDraws {
     this.population = population;
     seed = LoadSeeds.getPopulationSeed(periodSeed, population);
     riderCount = scenario.workload().riders();
+    gatewayCount = scenario.topology().gateways();
     seatCount = scenario.inventory().seats();
     Journey journey = population.journey();
     steps = journey == null ? List.of() : journey.steps();
@@ -121,6 +124,13 @@ final class PopulationDraws {
         isBooking,
         isBooking ? (int) drawIndex(rider, RIDER_STREAM, riderCount) : 0,
         seat < seatCount ? seat : BookSeat.ANY_SEAT);
+  }
+
+  /** A rider who waits to begin keeps no connection, so a load balancer gives it any gateway. */
+  int drawGatewayAfterWait(RiderState rider) {
+    return rider.requestIndex > 0
+        ? rider.gateway
+        : (int) drawIndex(rider, GATEWAY_STREAM + rider.sentCount, gatewayCount);
   }
 
   /** Returns the identity of a rider that keeps it. */
