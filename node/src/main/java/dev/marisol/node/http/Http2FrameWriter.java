@@ -272,7 +272,7 @@ final class Http2FrameWriter {
   private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
     return batcher
         .getBuffer()
-        .writeInt(payloadLength << Byte.SIZE | type)
+        .writeInt(payloadLength << Byte.SIZE | Byte.toUnsignedInt(type))
         .writeByte(flags)
         .writeInt(streamId);
   }
