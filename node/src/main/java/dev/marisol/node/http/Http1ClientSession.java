@@ -74,6 +74,9 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
             socket -> {
               WriteBatcher.install(loop, socket, HttpLimits.MAX_BUFFERED_BYTES);
               Sockets.shortenFinTimeout(socket);
+              if (localAddress == null) {
+                Sockets.useAllLocalPorts(socket);
+              }
               tlsInitializer.accept(socket);
               socket.pipeline().addLast(new HttpClientCodec(DECODER_CONFIG, false, false), this);
             },

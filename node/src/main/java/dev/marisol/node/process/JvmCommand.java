@@ -105,8 +105,21 @@ public final class JvmCommand {
    */
   public static List<String> buildGeneratorCommand(
       Class<?> mainClass, int loopCount, boolean expectsLargeCollapse, long journeyBytes) {
-    JvmProfile profile =
-        expectsLargeCollapse ? JvmProfile.COLLAPSING_GENERATOR : JvmProfile.LARGE_HEAP;
+    return buildGeneratorCommand(
+        mainClass,
+        expectsLargeCollapse ? JvmProfile.COLLAPSING_GENERATOR : JvmProfile.LARGE_HEAP,
+        loopCount,
+        journeyBytes);
+  }
+
+  /** The same for a user's service. Its loops need no more memory together than one has. */
+  public static List<String> buildServiceGeneratorCommand(Class<?> mainClass, long journeyBytes) {
+    return buildGeneratorCommand(
+        mainClass, JvmProfile.SERVICE_GENERATOR, /* loopCount= */ 1, journeyBytes);
+  }
+
+  private static List<String> buildGeneratorCommand(
+      Class<?> mainClass, JvmProfile profile, int loopCount, long journeyBytes) {
     List<String> options = new ArrayList<>(profile.listOptions());
     // Page faults on the sending thread would put the generator behind its schedule.
     String heapSize = (640L * loopCount + (journeyBytes >> 20)) + "m";

@@ -67,6 +67,13 @@ enum JvmProfile {
           + " -XX:+UseTransparentHugePages -XX:MinHeapFreeRatio=0"
           + " -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"),
 
+  /**
+   * A generator for a user's service, which opens few connections until a fault makes it open
+   * thousands a second. C2, and the profiling for it, would then take as much CPU as the
+   * connections do. See journal/https-load.md.
+   */
+  SERVICE_GENERATOR("-XX:+UseZGC -XX:-ZUncommit -XX:-ZProactive -XX:TieredStopAtLevel=1"),
+
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
 

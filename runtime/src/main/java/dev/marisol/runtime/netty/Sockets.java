@@ -40,6 +40,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
+import java.nio.channels.NotYetConnectedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -56,6 +57,12 @@ public final class Sockets {
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
       new IntegerUnixChannelOption("TCP_LINGER2", /* level= */ 6, /* optname= */ 8);
+
+  private static final ChannelOption<Integer> IP_LOCAL_PORT_RANGE =
+      new IntegerUnixChannelOption("IP_LOCAL_PORT_RANGE", /* level= */ 0, /* optname= */ 51);
+
+  /** An upper bound of 65,535 in the high half. The kernel keeps to its own range within it. */
+  private static final int WHOLE_PORT_RANGE = 0xffff_0000;
 
   /** A host whose receive buffer is full drops retransmissions too, but answers each. */
   private static final long MAX_SILENCE_MILLIS = 1000;
@@ -253,6 +260,19 @@ public final class Sockets {
   }
 
   /**
+   * Lets {@code channel}, which must not be connected yet, take an odd local port as readily as an
+   * even one. Linux otherwise scans all 14,000 even ports at each connect once those are in use,
+   * which takes a millisecond. No effect without epoll, or before Linux 6.8.
+   */
+  public static void useAllLocalPorts(Channel channel) {
+    try {
+      channel.config().setOption(IP_LOCAL_PORT_RANGE, WHOLE_PORT_RANGE);
+    } catch (ChannelException unsupported) {
+      // The kernel does not have the option.
+    }
+  }
+
+  /**
    * Resets {@code channel} if the remote host has stopped acknowledging. TCP doubles its
    * retransmission timeout, so after a partition it would stay silent for up to as long again. The
    * host of a paused process still acknowledges, but may drop a segment once its buffer is full.
@@ -315,6 +335,11 @@ public final class Sockets {
 
   /** Closes {@code channel} after a pipeline exception. An {@link Error} also ends the loop. */
   public static void closeOnException(NettyEventLoop loop, Channel channel, Throwable cause) {
+    if (cause instanceof NotYetConnectedException) {
+      // A socket that is opened during a poll can get the event of a closed one that had its file
+      // descriptor. Netty then reads it, before the task that connects it.
+      return;
+    }
     if (cause instanceof Error) {
       loop.fail(cause);
     } else if (!(cause instanceof IOException)) {

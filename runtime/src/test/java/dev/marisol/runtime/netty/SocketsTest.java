@@ -3,17 +3,26 @@ package dev.marisol.runtime.netty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +66,75 @@ class SocketsTest {
         assertThat(channel.isOpen()).isFalse();
       }
     }
+  }
+
+  /**
+   * Both old connections are readable in one poll. The first read closes the other, whose file
+   * descriptor one of the new sockets takes, and so gets its event before it has connected.
+   */
+  @Test
+  void connectsASocketThatGetsTheEventOfAClosedOne() throws Exception {
+    int newCount = 16;
+    try (ServerSocket listener = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
+      List<Channel> oldChannels = new ArrayList<>();
+      Runnable replaceChannels =
+          () -> {
+            oldChannels.forEach(Sockets::close);
+            for (int index = 0; index < newCount; index++) {
+              connectTo(listener, outcomes, () -> {});
+            }
+          };
+      loop.runAndWait(() -> oldChannels.add(connectTo(listener, outcomes, replaceChannels)));
+      loop.runAndWait(() -> oldChannels.add(connectTo(listener, outcomes, replaceChannels)));
+      try (Socket first = listener.accept();
+          Socket second = listener.accept()) {
+        assertThat(List.of(outcomes.take(), outcomes.take())).containsOnly("connected");
+
+        loop.runAndWait(
+            () ->
+                assertThatNoException()
+                    .isThrownBy(
+                        () -> {
+                          first.getOutputStream().write(0);
+                          second.getOutputStream().write(0);
+                        }));
+
+        for (int index = 0; index < newCount; index++) {
+          assertThat(outcomes.take()).isEqualTo("connected");
+        }
+      }
+    }
+  }
+
+  private Channel connectTo(ServerSocket listener, Queue<String> outcomes, Runnable onRead) {
+    return Sockets.connect(
+        loop,
+        listener.getLocalSocketAddress(),
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    new SimpleChannelInboundHandler<>() {
+                      @Override
+                      public void channelActive(ChannelHandlerContext context) {
+                        outcomes.add("connected");
+                      }
+
+                      @Override
+                      protected void channelRead0(ChannelHandlerContext context, Object bytes) {
+                        onRead.run();
+                      }
+
+                      @Override
+                      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        Sockets.closeOnException(loop, channel, cause);
+                        if (!channel.isOpen()) {
+                          outcomes.add(cause.toString());
+                        }
+                      }
+                    }),
+        cause -> {});
   }
 
   /** The C library translates its error messages where its German catalog is installed. */

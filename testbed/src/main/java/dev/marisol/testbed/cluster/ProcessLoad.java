@@ -182,18 +182,18 @@ final class ProcessLoad implements LoadControl {
             runDirectory.toAbsolutePath().toString(),
             liveSlotCounts);
     int index = launch.partition().generatorIndex();
+    long journeyBytes =
+        ResourceEstimate.estimateJourneyBytes(scenario) / partition.generatorCount();
     ChildProcess generator =
         group.startProcess(
             "generator-" + index,
-            JvmCommand.buildGeneratorCommand(
-                GeneratorMain.class,
-                // A service's loops share the open requests of one, and so need only its heap.
-                scenario.service() == null
-                    ? launch.partition().countLoops(scenario, launch.controls())
-                    : 1,
-                expectsLargeCollapse(launch.controls()),
-                ResourceEstimate.estimateJourneyBytes(scenario)
-                    / launch.partition().generatorCount()));
+            scenario.service() != null
+                ? JvmCommand.buildServiceGeneratorCommand(GeneratorMain.class, journeyBytes)
+                : JvmCommand.buildGeneratorCommand(
+                    GeneratorMain.class,
+                    partition.countLoops(scenario, controls),
+                    expectsLargeCollapse(controls),
+                    journeyBytes));
     generators.add(generator);
     generator.readEvents(
         GeneratorProtocol.EVENTS::decode,

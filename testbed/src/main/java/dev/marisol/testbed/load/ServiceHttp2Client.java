@@ -139,6 +139,7 @@ final class ServiceHttp2Client implements Caller {
         channel -> {
           WriteBatcher.install(loop, channel, Long.MAX_VALUE);
           Sockets.shortenFinTimeout(channel);
+          Sockets.useAllLocalPorts(channel);
           if (tls != null) {
             tls.addHandler(channel);
           }
