@@ -5,9 +5,10 @@ package dev.marisol.runtime;
  *
  * @param retransmissionCount the packets that were sent again so far
  * @param roundTripNanos the smoothed time from a packet to its acknowledgement
+ * @param inFlightCount the packets that have not been acknowledged
  */
-public record TcpStatistics(long retransmissionCount, long roundTripNanos) {
-  public static final TcpStatistics NONE = new TcpStatistics(0, 0);
+public record TcpStatistics(long retransmissionCount, long roundTripNanos, long inFlightCount) {
+  public static final TcpStatistics NONE = new TcpStatistics(0, 0, 0);
 
   /** The timeouts in a row at which a connection is reset. They take about 1.5 s. */
   public static final int MAX_RETRANSMISSIONS = 3;
@@ -15,6 +16,8 @@ public record TcpStatistics(long retransmissionCount, long roundTripNanos) {
   /** Returns the statistics of both paths in series. */
   public TcpStatistics add(TcpStatistics other) {
     return new TcpStatistics(
-        retransmissionCount + other.retransmissionCount, roundTripNanos + other.roundTripNanos);
+        retransmissionCount + other.retransmissionCount,
+        roundTripNanos + other.roundTripNanos,
+        inFlightCount + other.inFlightCount);
   }
 }

@@ -153,7 +153,7 @@ public final class EmulatedTcp {
   }
 
   public TcpStatistics getStatistics() {
-    return new TcpStatistics(retransmissionCount, roundTripNanos);
+    return new TcpStatistics(retransmissionCount, roundTripNanos, inFlightCount);
   }
 
   private void transmitWithinWindow() {

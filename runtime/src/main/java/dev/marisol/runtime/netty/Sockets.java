@@ -312,7 +312,7 @@ public final class Sockets {
       return TcpStatistics.NONE;
     }
     EpollTcpInfo info = socket.tcpInfo();
-    return new TcpStatistics(info.totalRetrans(), MICROSECONDS.toNanos(info.rtt()));
+    return new TcpStatistics(info.totalRetrans(), MICROSECONDS.toNanos(info.rtt()), info.unacked());
   }
 
   public static boolean supportsUnixSockets() {

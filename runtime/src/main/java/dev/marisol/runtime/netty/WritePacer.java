@@ -13,36 +13,48 @@ import java.util.function.Supplier;
  * the interval follows what TCP reports about the connection:
  *
  * <ul>
- *   <li>It doubles after a retransmission, and halves in each half second. With a loss rate {@code
- *       p} it settles near {@code p} seconds, counting both directions.
- *   <li>It is at least half the round trip, so a deep queue holds two packets of each connection.
+ *   <li>After a retransmission it doubles, from 4 ms up to 32 ms.
+ *   <li>While packets queue it is at least half the round trip, up to 100 ms. A deep queue then
+ *       holds two or three packets of each connection.
+ *   <li>It halves in each half second. With 1% loss in both directions it settles near 10 ms.
  * </ul>
  *
  * <p>The remote end is told of each rise and adopts it, since its writes cost this host
  * acknowledgements. A write that follows a longer silence than the interval is never delayed.
  */
 public final class WritePacer {
-  /** Below Linux's delay of an acknowledgement, which would then need a packet of its own. */
-  public static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(32);
-
   /** What {@link #recordWrite} returns when the remote end need not be told. */
   public static final long NO_RISE = 0;
 
-  private static final long FIRST_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-  private static final double HALF_LIFE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Loss may be random, and a longer interval then only delays the repair of each loss. */
+  private static final long MAX_LOSS_INTERVAL_NANOS = MILLISECONDS.toNanos(32);
+
+  private static final long FIRST_LOSS_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
   /** A shorter interval merges too few writes to pay for its timers. */
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
-  /** The interval as of {@link #sampledNanos}, or 0. */
+  /**
+   * A receiver delays the acknowledgement of one or two packets for up to 40 ms, which the round
+   * trip includes. Only with more in flight does a long round trip show a queue.
+   */
+  private static final int MIN_QUEUED_PACKETS = 3;
+
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final double HALF_LIFE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The interval as of {@link #decayedNanos}, or 0. */
   private long intervalNanos;
 
+  private long decayedNanos;
   private long sampledNanos;
   private long writtenNanos;
   private long retransmissionCount;
 
   public WritePacer(long nowNanos) {
+    decayedNanos = nowNanos;
     sampledNanos = nowNanos;
     writtenNanos = nowNanos - MAX_INTERVAL_NANOS;
   }
@@ -59,31 +71,31 @@ public final class WritePacer {
    */
   public long recordWrite(long nowNanos, Supplier<TcpStatistics> statistics) {
     writtenNanos = nowNanos;
-    return isSampleDue(nowNanos) ? recordSample(nowNanos, statistics.get()) : NO_RISE;
+    return nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS
+        ? recordSample(nowNanos, statistics.get())
+        : NO_RISE;
   }
 
-  private boolean isSampleDue(long nowNanos) {
-    return nowNanos - sampledNanos >= SAMPLE_INTERVAL_NANOS;
+  /** Raises the interval to that of the remote end, within this class's limit. */
+  public void adoptInterval(long nowNanos, long remoteIntervalNanos) {
+    decayInterval(nowNanos);
+    raiseInterval(remoteIntervalNanos);
   }
 
   private long recordSample(long nowNanos, TcpStatistics statistics) {
+    sampledNanos = nowNanos;
     decayInterval(nowNanos);
-    boolean hasRetransmitted = statistics.retransmissionCount() > retransmissionCount;
-    retransmissionCount = statistics.retransmissionCount();
     long previousNanos = intervalNanos;
-    raiseInterval(statistics.roundTripNanos() / 2);
-    if (hasRetransmitted) {
-      raiseInterval(Math.max(FIRST_INTERVAL_NANOS, 2 * previousNanos));
+    if (statistics.inFlightCount() >= MIN_QUEUED_PACKETS) {
+      raiseInterval(statistics.roundTripNanos() / 2);
     }
+    if (statistics.retransmissionCount() > retransmissionCount) {
+      raiseInterval(
+          Math.min(
+              MAX_LOSS_INTERVAL_NANOS, Math.max(FIRST_LOSS_INTERVAL_NANOS, 2 * previousNanos)));
+    }
+    retransmissionCount = statistics.retransmissionCount();
     return intervalNanos > previousNanos ? intervalNanos : NO_RISE;
-  }
-
-  /** Raises the interval to that of the remote end, up to {@link #MAX_INTERVAL_NANOS}. */
-  public void adoptInterval(long nowNanos, long remoteIntervalNanos) {
-    if (isSampleDue(nowNanos - SAMPLE_INTERVAL_NANOS)) {
-      decayInterval(nowNanos - SAMPLE_INTERVAL_NANOS);
-    }
-    raiseInterval(remoteIntervalNanos);
   }
 
   private void raiseInterval(long nanos) {
@@ -96,9 +108,9 @@ public final class WritePacer {
     long previousNanos = intervalNanos;
     intervalNanos = 0;
     if (previousNanos > 0) {
-      double halfLifeCount = (double) (nowNanos - sampledNanos) / HALF_LIFE_NANOS;
+      double halfLifeCount = (double) (nowNanos - decayedNanos) / HALF_LIFE_NANOS;
       raiseInterval((long) (previousNanos * StrictMath.pow(0.5, halfLifeCount)));
     }
-    sampledNanos = nowNanos;
+    decayedNanos = nowNanos;
   }
 }
