@@ -104,7 +104,7 @@ public final class Arrivals {
     } else {
       readCounts[chain.bins.getIndex(arrivalNanos)]++;
       if (chain.isUncommon(key) && chain.limitsForwardedReads()) {
-        uncommonReads.addRead(key, arrivalNanos);
+        uncommonReads.addRead(key, arrivalNanos, /* isDemand= */ true);
       }
       if (keyArrivals != null) {
         keyArrivals.firstOpenReadNanos = Math.min(keyArrivals.firstOpenReadNanos, arrivalNanos);
@@ -121,6 +121,9 @@ public final class Arrivals {
     long key = chain.getKey(first);
     if (!chain.isUncached(key)) {
       selectRefills(key).addRequest(key, first, /* isAnswerableRead= */ false);
+    }
+    if (!booking && chain.isUncommon(key) && chain.limitsForwardedReads()) {
+      uncommonReads.addRead(key, first.arrivalNanos(), /* isDemand= */ false);
     }
     if (booking) {
       addKeyArrival(key, first).dependentBookings.add(first.arrivalNanos());

@@ -20,6 +20,8 @@ final class UncommonReads {
   private static final double STANDARD_DEVIATION_COUNT = 4;
 
   private final long timeoutNanos;
+
+  /** Each arrival time is shifted left by one bit, which says whether the read is demand. */
   private final Long2ObjectOpenHashMap<LongArrayList> arrivalsByKey =
       new Long2ObjectOpenHashMap<>();
 
@@ -51,8 +53,11 @@ final class UncommonReads {
         .toList();
   }
 
-  void addRead(long key, long arrivalNanos) {
-    arrivalsByKey.computeIfAbsent(key, unused -> new LongArrayList(2)).add(arrivalNanos);
+  /** Adds a read. One that is not {@code isDemand} only opens a call that later ones may share. */
+  void addRead(long key, long arrivalNanos, boolean isDemand) {
+    arrivalsByKey
+        .computeIfAbsent(key, unused -> new LongArrayList(2))
+        .add(arrivalNanos << 1 | (isDemand ? 1 : 0));
   }
 
   /** Passes on the arrival of each read that needs a call of its own, and frees all reads. */
@@ -60,8 +65,11 @@ final class UncommonReads {
     for (LongArrayList arrivals : arrivalsByKey.values()) {
       arrivals.unstableSort(null);
       for (int index = 0; index < arrivals.size(); index++) {
-        if (index == 0 || arrivals.getLong(index) - arrivals.getLong(index - 1) > timeoutNanos) {
-          consumer.accept(arrivals.getLong(index));
+        long arrivalNanos = arrivals.getLong(index) >> 1;
+        boolean isDemand = (arrivals.getLong(index) & 1) == 1;
+        if (isDemand
+            && (index == 0 || arrivalNanos - (arrivals.getLong(index - 1) >> 1) > timeoutNanos)) {
+          consumer.accept(arrivalNanos);
         }
       }
     }

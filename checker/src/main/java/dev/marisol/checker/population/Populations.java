@@ -79,7 +79,7 @@ public final class Populations {
       return true;
     }
     OpenJourney journey = openJourneys.get(sender.journeyId());
-    return journey != null && journey.startNanos == attempt.arrivalNanos();
+    return journey != null && !journey.isResumed && journey.startNanos == attempt.arrivalNanos();
   }
 
   /** Adds an attempt, which is {@code superseded} if another has answered its request. */

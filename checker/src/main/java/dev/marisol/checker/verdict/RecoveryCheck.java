@@ -209,6 +209,9 @@ public final class RecoveryCheck {
 
   /** Returns the verdict of one kind of request. */
   Verdict getVerdict(Traffic kind) {
+    if (isUnreached(kind)) {
+      return getVerdict();
+    }
     if (Double.isNaN(getRecoverySeconds(kind))) {
       return classifyFailure(kind);
     }
@@ -221,8 +224,18 @@ public final class RecoveryCheck {
 
   /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
   double getRecoverySeconds(Traffic kind) {
-    return measureSecondsAfterTrigger(
+    return isUnreached(kind) ? Double.NaN : measureSecondsAfterTrigger(
         recoveryTime.findRecoveryNanos(kind.getRequests(), events.getTrigger().endNanos()));
+  }
+
+  /** Returns whether the journeys of a run that did not recover are lost before this kind. */
+  private boolean isUnreached(Traffic kind) {
+    RequestCounts counts = kind.getRequests();
+    return events.run().hasJourneys()
+        && recoveryNanos.isEmpty()
+        && counts.requests().sumAll() > 0
+        && counts.requests().sumInterval(events.getPeriodAfterRecoveryWindow())
+            < MIN_KIND_REQUEST_COUNT;
   }
 
   /** Returns the verdict of one population, which may be unwelcome. */
