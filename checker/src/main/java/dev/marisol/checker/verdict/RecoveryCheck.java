@@ -224,8 +224,10 @@ public final class RecoveryCheck {
 
   /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
   double getRecoverySeconds(Traffic kind) {
-    return isUnreached(kind) ? Double.NaN : measureSecondsAfterTrigger(
-        recoveryTime.findRecoveryNanos(kind.getRequests(), events.getTrigger().endNanos()));
+    return isUnreached(kind)
+        ? Double.NaN
+        : measureSecondsAfterTrigger(
+            recoveryTime.findRecoveryNanos(kind.getRequests(), events.getTrigger().endNanos()));
   }
 
   /** Returns whether the journeys of a run that did not recover are lost before this kind. */
