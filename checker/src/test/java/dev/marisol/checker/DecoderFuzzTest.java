@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.RunDescription.Population;
+import dev.marisol.checker.events.RunDescription.Step;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.JourneyEnd;
 import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.history.Sender;
 import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +27,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +81,31 @@ class DecoderFuzzTest extends RunTest {
       Files.write(file, damaged);
       assertThat(RunChecker.checkRun(List.of(directory)).verdict()).isEqualTo(Verdict.INVALID);
     }
+  }
+
+  @Test
+  void decodesOrRejectsRandomJourneyRecords(@TempDir Path journeyDirectory) throws IOException {
+    directory = journeyDirectory;
+    run = new RunBuilder(directory);
+    run.readsPerSecond = 0;
+    run.lastSampleMillis = 0;
+    List<Step> steps = List.of(new Step("availability", 1), new Step("availability", 1));
+    run.populations = List.of(new Population("people", false, SECOND, true, 3, steps));
+    for (long second = 0; second < 40; second += 2) {
+      long id = second;
+      run.addWrite(1000 * id, writer -> writer.writeJourneyStart(id, 0, id * SECOND));
+      for (int step = 0; step < 2; step++) {
+        run.addRequest(1000 * id)
+            .setSender(new Sender(0, id, step, false, false))
+            .addRead(1000 * id, 1000 * id + 1, Outcome.AVAILABILITY, 0);
+      }
+      run.addWrite(
+          1000 * id + 1, writer -> writer.writeJourneyEnd(id, id * SECOND, JourneyEnd.FINISHED));
+    }
+    run.addFault(FaultType.SURGE, 15_000, 16_000);
+    assertThat(run.checkRun().verdict()).isEqualTo(Verdict.RECOVERED);
+
+    decodesOrRejectsRandomRecordsWithValidChecksum();
   }
 
   @Test

@@ -9,10 +9,14 @@ import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.events.RunDescription.Population;
 import dev.marisol.checker.events.RunDescription.RequestKind;
+import dev.marisol.checker.events.RunDescription.Step;
 import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.JourneyEnd;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.checker.history.Sender;
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
@@ -139,6 +143,56 @@ class ExternalServiceTest {
                 reason.contains("credentials of 'fare'") && reason.contains("status " + status));
   }
 
+  /**
+   * People list and then pay, and the list fails from 10 s on. Bots scrape, and are always shed.
+   */
+  @ParameterizedTest
+  @CsvSource({"13, RECOVERED, 100", "30, COLLAPSED, 666"})
+  @SuppressWarnings("try") // Closing the log records the history's checksum.
+  void judgesJourneysAndGivesAnUnreachedStepTheVerdictOfTheRun(
+      long outageEndSeconds, Verdict expected, long expectedLostJourneys) throws IOException {
+    List<RequestKind> kinds =
+        List.of(
+            new RequestKind("list", false),
+            new RequestKind("pay", true),
+            new RequestKind("scrape", false));
+    List<Step> steps = List.of(new Step("list", 1), new Step("pay", 1));
+    List<Population> populations =
+        List.of(
+            new Population("people", false, SECOND, false, 0, steps),
+            new Population("bots", true, SECOND, false, 0, List.of()));
+    long requestCount = 0;
+    try (EventLogWriter log = openLog(kinds, populations);
+        RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
+      for (int id = 0; id < REQUEST_COUNT; id += 3) {
+        long startNanos = getArrivalNanos(id);
+        boolean fails = startNanos >= 10 * SECOND && startNanos < outageEndSeconds * SECOND;
+        history.writeJourneyStart(id, 0, startNanos);
+        for (int step = 0; step < (fails ? 1 : 2); step++, requestCount++) {
+          history.writeSender(new Sender(0, id, step, false, false));
+          history.writeServiceAttempt(
+              createAttempt(id + step, fails ? Outcome.SERVER_ERROR : Outcome.AVAILABILITY),
+              step,
+              new ServiceResponse(fails ? 500 : 200, false));
+        }
+        history.writeJourneyEnd(id, startNanos, fails ? JourneyEnd.GAVE_UP : JourneyEnd.FINISHED);
+        history.writeSender(new Sender(1));
+        history.writeServiceAttempt(
+            createAttempt(id + 2, Outcome.SHED), 2, new ServiceResponse(429, false));
+        requestCount++;
+      }
+      history.writeEnd(requestCount);
+    }
+
+    RunResult result = RunChecker.checkRun(List.of(directory));
+
+    assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(expected);
+    assertThat(result.countLostJourneys()).isEqualTo(expectedLostJourneys);
+    assertThat(result.service().requestKinds().get(1).verdict()).isEqualTo(expected);
+    assertThat(result.service().sumLostByStatus()).containsOnlyKeys("500");
+    assertThat(result.countSeatsSold()).isNull();
+  }
+
   private static long getArrivalNanos(int id) {
     return id * 10L * MILLISECOND;
   }
@@ -150,6 +204,11 @@ class ExternalServiceTest {
   }
 
   private EventLogWriter openLog(List<RequestKind> kinds) throws IOException {
+    return openLog(kinds, List.of());
+  }
+
+  private EventLogWriter openLog(List<RequestKind> kinds, List<Population> populations)
+      throws IOException {
     RunDescription run =
         new RunDescription(
             "test",
@@ -175,7 +234,7 @@ class ExternalServiceTest {
             List.of(),
             List.of(),
             kinds,
-            List.of());
+            populations);
     EventLogWriter log = new EventLogWriter(directory, 0, run);
     log.writeEvent(
         new Event.FaultStarted(

@@ -348,6 +348,15 @@ class PopulationTest extends RunTest {
     assertInvalid("population must be below 2, got 2");
   }
 
+  @Test
+  void rejectsAJourneyOfTwoPopulations() {
+    run.addRequest(1000)
+        .setSender(new Sender(0, 45, 0, false, false))
+        .addRead(1000, 1001, Outcome.SHED, 0);
+
+    assertInvalid("journey 45 has two populations");
+  }
+
   private void assertInvalid(String expectedReason) {
     RunResult result = checkJourneys((start, time, booking) -> Reply.ANSWER);
 

@@ -97,7 +97,9 @@ public final class Populations {
     }
     // The journey may have ended while this attempt was open.
     OpenJourney journey = openJourneys.get(sender.journeyId());
-    if (journey != null) {
+    if (journey != null && journey.population != sender.population()) {
+      throw new HistoryFormatException("journey " + sender.journeyId() + " has two populations");
+    } else if (journey != null) {
       journey.addAttempt(sender, attempt, getPopulation(journey.population).steps());
     }
   }

@@ -14,9 +14,9 @@ import java.util.Set;
  * host, and the first generator host has copies in case a log is lost or cut short.
  */
 final class ReplicaSamples {
-  private record Process(int host, long incarnation) {}
+  private record ReplicaProcess(int host, long incarnation) {}
 
-  private record Sample(Process process, Event event) {}
+  private record Sample(ReplicaProcess process, Event event) {}
 
   private record SeriesKey(int node, Class<?> type) {}
 
@@ -33,13 +33,13 @@ final class ReplicaSamples {
       return keepSample(copy.host(), copy.sample());
     }
     if (event instanceof Event.NodeSample sample) {
-      return keepSample(sample.node(), new Process(host, sample.incarnation()), event);
+      return keepSample(sample.node(), new ReplicaProcess(host, sample.incarnation()), event);
     }
     return event instanceof Event.ProcessSample sample
-        && keepSample(sample.node(), new Process(host, sample.incarnation()), event);
+        && keepSample(sample.node(), new ReplicaProcess(host, sample.incarnation()), event);
   }
 
-  private boolean keepSample(int node, Process process, Event event) {
+  private boolean keepSample(int node, ReplicaProcess process, Event event) {
     return nodes.contains(node)
         && samplesBySeries
             .computeIfAbsent(new SeriesKey(node, event.getClass()), unused -> new ArrayList<>())
@@ -53,7 +53,7 @@ final class ReplicaSamples {
   void addSamplesTo(ClusterSamples target) {
     for (List<Sample> samples : samplesBySeries.values()) {
       samples.sort(Comparator.comparingLong(sample -> sample.event().timeNanos()));
-      Map<Process, Integer> ordinalsByProcess = new HashMap<>();
+      Map<ReplicaProcess, Integer> ordinalsByProcess = new HashMap<>();
       for (Sample sample : samples) {
         ordinalsByProcess.putIfAbsent(sample.process(), ordinalsByProcess.size());
         int latestOrdinal = ordinalsByProcess.size() - 1;
