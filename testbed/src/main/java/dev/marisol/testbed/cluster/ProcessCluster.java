@@ -90,7 +90,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     topology = scenario.topology();
     disks = new NodeDisks(directory);
     router = KeyRouter.createInitial(topology);
-    preload = CompletableFuture.supplyAsync(() -> new CachePreload(scenario, controls));
+    preload = CompletableFuture.supplyAsync(() -> samplePreload(scenario, controls, layout));
     requestRate = scenario.workload().rateProfile().getMaxRate();
     localNodeCount = listLocalNodes().size();
     isRescued = scenario.switchesControls(controls);
@@ -325,6 +325,20 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   @Override
   public void preloadCache(int node, Runnable onLoaded) {
     sendCommand(node, new NodeCommand.PreloadCache(awaitPreload().getState(node)), onLoaded);
+  }
+
+  /** The first generator host describes the whole cache tier to the checker. */
+  private static CachePreload samplePreload(
+      Scenario scenario, ControlSet controls, ClusterLayout layout) {
+    boolean describesChain = layout.hostIndex() == layout.firstGeneratorHost();
+    return layout.hostCount() == 1
+        ? new CachePreload(scenario, controls)
+        : CachePreload.sampleNodes(
+            scenario,
+            controls,
+            node ->
+                layout.isLocal(node)
+                    || (describesChain && scenario.topology().getTier(node) == Tier.CACHE));
   }
 
   /** Blocks until the steady state of the caches has been sampled. Thread-safe. */

@@ -212,19 +212,21 @@ public final class ProcessRunner implements ChainRunner {
       }
     }
 
+    private void describeChain(CachePreload preload, RunRecorder recorder) {
+      if (layout.hostIndex() == layout.firstGeneratorHost()) {
+        ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
+        recorder.runAtStart(
+            () -> recorder.recordEvent(time -> new Event.ChainDescribed(time, model)));
+      }
+    }
+
     private void runCluster(ProcessCluster cluster, HostGroup hosts, RepairCoordinator repairs)
         throws IOException, InterruptedException {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
-      CachePreload preload = cluster.awaitPreload();
-      if (layout.hostIndex() == layout.firstGeneratorHost()) {
-        ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
-        context
-            .recorder()
-            .runAtStart(
-                () ->
-                    context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
+      if (hosts.findOriginNanos().isEmpty()) {
+        describeChain(cluster.awaitPreload(), context.recorder());
       }
       if (layout.runsGenerators()) {
         RunWatchdog watchdog = new RunWatchdog(scenario, context, group::fail);

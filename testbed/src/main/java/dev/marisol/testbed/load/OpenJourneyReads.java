@@ -6,6 +6,7 @@ import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The reads before time zero of the journeys that will read their key again after it. The caches
@@ -19,7 +20,8 @@ final class OpenJourneyReads {
   /** By key, the time from the first read of that journey to its latest. */
   private final float[] spanSeconds;
 
-  OpenJourneyReads(Scenario scenario) {
+  /** Replays the journeys on the keys for which {@code isNeeded} holds. */
+  OpenJourneyReads(Scenario scenario, IntPredicate isNeeded) {
     int keyCount = scenario.workload().hasJourneys() ? scenario.inventory().countKeys() : 0;
     idleSeconds = new float[keyCount];
     spanSeconds = new float[keyCount];
@@ -40,7 +42,9 @@ final class OpenJourneyReads {
           draws.createStarts(
               sources, OfferedLoad.fromScenario(scenario), draws.getMaxDurationNanos());
       for (Arrival start = starts.findNext(0); start != null; start = starts.findNext(0)) {
-        addJourney(draws, draws.createRider(start));
+        if (isNeeded.test(start.key())) {
+          addJourney(draws, draws.createRider(start));
+        }
       }
     }
   }

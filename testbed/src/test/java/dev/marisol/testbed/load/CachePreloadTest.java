@@ -41,6 +41,37 @@ class CachePreloadTest {
         .allMatch(Set.copyOf(cachedKeys)::contains);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "topology: {gateways: 24, booking_nodes: 24, cache_nodes: 12, store_shards: 4}",
+        "topology: {gateways: 19, booking_nodes: 26, cache_nodes: 7, store_shards: 5}",
+        "{cache: {max_entries: 2000, eviction: frequency}, topology: {gateways: 18, booking_nodes: 20}}",
+        "{populations: [{name: all, share: 1, journey: look}], journeys: {look: [{request: availability, repeat: 3}]}, topology: {gateways: 12, booking_nodes: 12}}"
+      })
+  void givesANodeTheSameStateWhicheverOthersAreSampled(String yaml) {
+    Scenario scenario = ScenarioDocument.parse(yaml, "test").withAssignment("scale=0.05").resolve();
+    Topology topology = scenario.topology();
+    for (ControlSet controls :
+        ControlSet.parseAll("on", "on-without-edge-cache", "off-with-edge-cache", "off")) {
+      CachePreload all = CachePreload.sampleNodes(scenario, controls, node -> true);
+      for (int index = 0; index < topology.getFirstIndex(Tier.STORE); index++) {
+        int selected = index;
+        CachePreload one = CachePreload.sampleNodes(scenario, controls, node -> node == selected);
+        assertThat(one.getState(selected))
+            .as("%s, node %d", controls.name(), selected)
+            .isEqualTo(all.getState(selected));
+      }
+      assertThat(
+              listKeys(
+                      CachePreload.sampleNodes(scenario, controls, node -> node == 0),
+                      topology,
+                      Tier.CACHE)
+                  .size())
+          .isLessThan(listKeys(all, topology, Tier.CACHE).size());
+    }
+  }
+
   private static List<Integer> listKeys(CachePreload preload, Topology topology, Tier tier) {
     return IntStream.range(0, topology.countNodes(tier))
         .boxed()
