@@ -3,12 +3,22 @@ description: The chain of national-release; one of its three zones is cut off fo
 scale: 36.67
 recovery_window: 20s
 topology: {gateways: 24, booking_nodes: 24, cache_nodes: 12, store_shards: 4}
-workload: {riders: 272700, booking_share: 0.0016}
+workload: {riders: 272700, booking_share: 0.0016}   # the share applies only without populations
+# 10 million riders are in the middle of a journey at any time, and 2,600 a second book a seat.
+populations:
+  - {name: browsers, share: 0.99212, journey: browse, refreshes: 1}
+  - {name: buyers, share: 0.00788, journey: buy, refreshes: 1}
+journeys:
+  browse:
+    - {request: availability, repeat: 4, think_time: {min: 6s, max: 10.3s}}
+  buy:
+    - {request: availability, repeat: 4, think_time: {min: 4s, max: 7.5s}}
+    - {request: booking}
 gateway: {max_concurrency: 21845}
 booking: {max_concurrency: 171}
 cache: {max_entries: 133333}
 # A rebuilt replica would still be cut off, since the fault follows its name.
-store: {capacity: 4400, repair_delay: 5m}
+store: {capacity: 3050, repair_delay: 5m}
 faults:
   # These are the nodes that --hosts puts in the third of three equal zones.
   - at: 20s
