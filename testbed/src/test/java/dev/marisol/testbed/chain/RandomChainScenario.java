@@ -34,6 +34,12 @@ final class RandomChainScenario {
     return scenario.drawScenario() + scenario.drawScaling();
   }
 
+  /** Returns {@link #generateYamlWithScaling} on two cells, whose boundary cuts a shard's keys. */
+  static String generateYamlWithCells(long seed) {
+    return generateYamlWithScaling(seed)
+        .replace("gateways: 2, booking_nodes: 2,", "gateways: 4, booking_nodes: 5, cells: 2,");
+  }
+
   /** Continues the list of faults. A drain may name a node that is absent at its start. */
   private String drawScaling() {
     StringBuilder yaml = new StringBuilder();

@@ -17,7 +17,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 /**
  * Simulates a {@link RandomChainScenario} for each seed of a range, on all cores: even seeds with
  * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}, and
- * both again with drains and resizes. It needs no test library on the class path.
+ * both again with drains and resizes. One pair of seeds in eight also runs on two cells. It needs
+ * no test library on the class path.
  */
 final class RandomFaultsMain {
   private RandomFaultsMain() {}
@@ -50,7 +51,15 @@ final class RandomFaultsMain {
                             checkScenario(
                                 seed,
                                 RandomChainScenario.generateYamlWithScaling(seed),
-                                outputDirectory)))
+                                outputDirectory))
+                    .or(
+                        () ->
+                            seed % 16 < 2
+                                ? checkScenario(
+                                    seed,
+                                    RandomChainScenario.generateYamlWithCells(seed),
+                                    outputDirectory)
+                                : Optional.empty()))
         .flatMap(Optional::stream)
         .toList();
   }
