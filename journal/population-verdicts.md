@@ -42,11 +42,14 @@ expects a long queue needs a longer `recovery_window`.
 **A wrong guess.** The first format left journeys that began before time zero unrecorded. With journeys of a minute and a fault at 20 s, those are most of the
 journeys that the fault hits. They now have a start record with the number of requests that they skipped, and are left out only of the time to finish and of the offered load.
 
+**A second one.** A population without a journey was taken to be open loop. But its riders can refresh and poll too, so in a collapse their refreshes counted as excess load, and `recovery`
+did not apply. The `sender` record now marks every request that follows an earlier one of its rider.
+
 ## The least possible loss
 
 A bound over all sent requests is true of that run, but a control that invites more polls would raise its own bound and look better. The bound now counts only
 requests that depend on no reply. The others still load keys, share calls and sell seats, so that it remains a bound. In the simulation above it was 294 for both control sets, against a
-loss of 917 with controls on. It is weak for bookings, since a journey's booking is never its first request. A bound on lost journeys was not attempted.
+loss of 917 with controls on. Where trains sell out it still varies a little: from 78,025 to 78,114 over three control sets of `on-sale`. It is weak for bookings, since a journey's booking is never its first request. A bound on lost journeys was not attempted.
 
 ## Riders that differ
 

@@ -254,7 +254,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       lossTimeline.addFailure(attempt, booking);
     }
     if (attempt.attemptIndex() == 0 && arrivals != null) {
-      if (sender == null || populations.isOpenLoop(sender, attempt)) {
+      if (sender == null || populations.isOpenLoop(sender)) {
         arrivals.addRequest(attempt, booking);
       } else {
         arrivals.addDependentRequest(attempt, booking);
@@ -286,9 +286,10 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     }
     keys.addRequest(deciding, answered);
     if (!answered) {
-      loss.addLoss(deciding, last, booking);
+      loss.addLoss(deciding, booking);
     }
     if (!answered && isWelcome()) {
+      loss.addWelcomeLoss(last);
       lossTimeline.addLoss(deciding);
     }
   }

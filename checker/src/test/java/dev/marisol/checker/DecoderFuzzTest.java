@@ -96,7 +96,7 @@ class DecoderFuzzTest extends RunTest {
       run.addWrite(1000 * id, writer -> writer.writeJourneyStart(id, 0, id * SECOND));
       for (int step = 0; step < 2; step++) {
         run.addRequest(1000 * id)
-            .setSender(new Sender(0, id, step, false, false))
+            .setSender(new Sender(0, id, step, false, false, false))
             .addRead(1000 * id, 1000 * id + 1, Outcome.AVAILABILITY, 0);
       }
       run.addWrite(

@@ -169,7 +169,7 @@ class ExternalServiceTest {
         boolean fails = startNanos >= 10 * SECOND && startNanos < outageEndSeconds * SECOND;
         history.writeJourneyStart(id, 0, startNanos);
         for (int step = 0; step < (fails ? 1 : 2); step++, requestCount++) {
-          history.writeSender(new Sender(0, id, step, false, false));
+          history.writeSender(new Sender(0, id, step, false, false, false));
           history.writeServiceAttempt(
               createAttempt(id + step, fails ? Outcome.SERVER_ERROR : Outcome.AVAILABILITY),
               step,

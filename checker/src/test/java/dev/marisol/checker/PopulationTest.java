@@ -240,6 +240,21 @@ class PopulationTest extends RunTest {
   }
 
   @Test
+  void doesNotTakeTheRefreshesOfSingleRequestsForExcessLoad() {
+    run.readsPerSecond = 100;
+    run.readOutcomes = time -> time < 10_000 ? Outcome.AVAILABILITY : Outcome.SHED;
+    run.populations = List.of(new Population("people", false, SECOND, true, 3, List.of()));
+    for (long time = 10_000; time < RunBuilder.END_MILLIS; time += 5) {
+      run.addRequest(time)
+          .setSender(new Sender(0, Sender.NO_JOURNEY, 0, false, false, true))
+          .addRead(time, time + 2, Outcome.SHED, 0);
+    }
+
+    assertThat(assertStatus(Promise.RECOVERY, PromiseStatus.FAIL).verdict())
+        .isEqualTo(Verdict.COLLAPSED);
+  }
+
+  @Test
   void appliesEachPopulationsOwnTimeout() {
     run.readsPerSecond = 200;
     run.populations =
@@ -279,7 +294,7 @@ class PopulationTest extends RunTest {
   @Test
   void attributesASeatWithoutAnAcknowledgementToItsPopulation() {
     setPopulations(true);
-    Sender sender = new Sender(PEOPLE, Sender.NO_JOURNEY, 1, false, false);
+    Sender sender = new Sender(PEOPLE, Sender.NO_JOURNEY, 1, false, false, false);
     run.addRequest(11_000)
         .setSender(sender)
         .addBooking(11_000, 11_010, Outcome.OUTCOME_UNKNOWN, NO_SEAT)
@@ -351,7 +366,7 @@ class PopulationTest extends RunTest {
   @Test
   void rejectsAJourneyOfTwoPopulations() {
     run.addRequest(1000)
-        .setSender(new Sender(0, 45, 0, false, false))
+        .setSender(new Sender(0, 45, 0, false, false, false))
         .addRead(1000, 1001, Outcome.SHED, 0);
 
     assertInvalid("journey 45 has two populations");
@@ -423,7 +438,8 @@ class PopulationTest extends RunTest {
     RunBuilder.Request request =
         run.addRequest(time, 2 + (int) journeyId)
             .setSender(
-                new Sender(PEOPLE, journeyId, booking ? 1 : 0, false, reply == Reply.TICKET));
+                new Sender(
+                    PEOPLE, journeyId, booking ? 1 : 0, false, reply == Reply.TICKET, false));
     boolean refused = reply == Reply.SHED || reply == Reply.TICKET;
     if (!booking) {
       request.addRead(time, time + 2, refused ? Outcome.SHED : Outcome.AVAILABILITY, 0);

@@ -57,6 +57,7 @@ public final class RiderHistoryFormat {
 
   static final int AUXILIARY_FLAG = 1;
   static final int WAITLISTED_FLAG = 2;
+  static final int DEPENDENT_FLAG = 4;
 
   private RiderHistoryFormat() {}
 

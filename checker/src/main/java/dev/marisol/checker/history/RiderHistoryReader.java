@@ -108,13 +108,17 @@ public final class RiderHistoryReader {
     int step = input.readIndex("step", Integer.MAX_VALUE);
     long flags =
         input.readAtMost(
-            "flags", RiderHistoryFormat.AUXILIARY_FLAG | RiderHistoryFormat.WAITLISTED_FLAG);
+            "flags",
+            RiderHistoryFormat.AUXILIARY_FLAG
+                | RiderHistoryFormat.WAITLISTED_FLAG
+                | RiderHistoryFormat.DEPENDENT_FLAG);
     return new Sender(
         population,
         journeyId,
         step,
         (flags & RiderHistoryFormat.AUXILIARY_FLAG) != 0,
-        (flags & RiderHistoryFormat.WAITLISTED_FLAG) != 0);
+        (flags & RiderHistoryFormat.WAITLISTED_FLAG) != 0,
+        (flags & RiderHistoryFormat.DEPENDENT_FLAG) != 0);
   }
 
   private Attempt readAttempt(BlockInput input) throws HistoryFormatException {

@@ -113,7 +113,8 @@ public final class RiderHistoryWriter implements Closeable {
     output.writeUnsigned(sender.step());
     output.writeUnsigned(
         (sender.auxiliary() ? RiderHistoryFormat.AUXILIARY_FLAG : 0)
-            | (sender.waitlisted() ? RiderHistoryFormat.WAITLISTED_FLAG : 0));
+            | (sender.waitlisted() ? RiderHistoryFormat.WAITLISTED_FLAG : 0)
+            | (sender.dependent() ? RiderHistoryFormat.DEPENDENT_FLAG : 0));
     output.endRecord();
   }
 

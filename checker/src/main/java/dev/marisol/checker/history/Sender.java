@@ -10,13 +10,20 @@ package dev.marisol.checker.history;
  * @param auxiliary whether an answer does not count toward the step's repetitions, as for a login
  *     that renews a token or a reply that redirects
  * @param waitlisted whether the reply was the refusal of a waiting room, with a ticket
+ * @param dependent whether the request follows an earlier one of its rider, as a later step, a
+ *     refresh or a poll does
  */
 public record Sender(
-    int population, long journeyId, int step, boolean auxiliary, boolean waitlisted) {
+    int population,
+    long journeyId,
+    int step,
+    boolean auxiliary,
+    boolean waitlisted,
+    boolean dependent) {
   public static final long NO_JOURNEY = -1;
 
   /** Creates the sender of a request that belongs to no journey. */
   public Sender(int population) {
-    this(population, NO_JOURNEY, 0, false, false);
+    this(population, NO_JOURNEY, 0, false, false, false);
   }
 }

@@ -28,6 +28,9 @@ public final class PopulationTraffic {
    */
   private final BinnedCounter progress = new BinnedCounter();
 
+  /** The requests of a population without a journey, other than refreshes and polls. */
+  private final BinnedCounter singleStarts = new BinnedCounter();
+
   private long acknowledgedSeatCount;
   private long unacknowledgedSeatCount;
 
@@ -41,6 +44,8 @@ public final class PopulationTraffic {
     traffic.addRequest(deciding, booking, answered);
     if (population.hasJourney()) {
       steps.get(sender.step()).addRequest(deciding.arrivalNanos(), answered);
+    } else if (!sender.dependent()) {
+      singleStarts.increment(deciding.arrivalNanos());
     }
     if (deciding.outcome().isAnswer() && !sender.auxiliary()) {
       progress.increment(deciding.arrivalNanos());
@@ -64,6 +69,7 @@ public final class PopulationTraffic {
     steps.forEach(step -> step.mergeSummary(merger));
     journeys.mergeSummary(merger);
     progress.mergeSummary(merger);
+    singleStarts.mergeSummary(merger);
     acknowledgedSeatCount = merger.addCount(acknowledgedSeatCount);
     unacknowledgedSeatCount = merger.addCount(unacknowledgedSeatCount);
   }
@@ -91,8 +97,8 @@ public final class PopulationTraffic {
    * refresh or poll a waiting room.
    */
   public double countOffered(Interval interval) {
-    RequestCounts starts = population.hasJourney() ? journeys.getStarts() : traffic.getRequests();
-    return (double) starts.requests().sumInterval(interval) * population.countRequestsPerStart();
+    BinnedCounter starts = population.hasJourney() ? journeys.getStarts().requests() : singleStarts;
+    return (double) starts.sumInterval(interval) * population.countRequestsPerStart();
   }
 
   /** Returns how many of the offered requests were served in {@code interval}, even late. */

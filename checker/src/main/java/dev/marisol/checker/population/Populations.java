@@ -71,15 +71,12 @@ public final class Populations {
   }
 
   /**
-   * Returns whether {@code attempt}, which has not been added yet, is of a request that is sent
-   * under any controls: a single request, or the first request of a journey.
+   * Returns whether the request of {@code sender} is sent under any controls, and is independent of
+   * all earlier ones: the first request of a rider who started in the measured period.
    */
-  public boolean isOpenLoop(Sender sender, Attempt attempt) {
-    if (!populations.get(sender.population()).getPopulation().hasJourney()) {
-      return true;
-    }
+  public boolean isOpenLoop(Sender sender) {
     OpenJourney journey = openJourneys.get(sender.journeyId());
-    return journey != null && !journey.isResumed && journey.startNanos == attempt.arrivalNanos();
+    return !sender.dependent() && (journey == null || !journey.isResumed);
   }
 
   /** Adds an attempt, which is {@code superseded} if another has answered its request. */

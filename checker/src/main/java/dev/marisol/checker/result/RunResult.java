@@ -128,8 +128,8 @@ public record RunResult(
    *
    * @param complete false if a history is missing, damaged or of another run, so that no count
    *     holds
-   * @param slowLostRequests lost requests whose last attempt ended over 50 ms after their arrival;
-   *     no exemption applies
+   * @param slowLostRequests lost requests of welcome riders whose last attempt ended over 50 ms
+   *     after their arrival; no exemption applies
    * @param leastPopularKeys the least requested keys that together have a tenth of the requests
    */
   public record Loss(

@@ -18,13 +18,15 @@ public final class LossCounts {
   private final long[] lostBookingsByOutcome = new long[OUTCOMES.length];
   private long slowLossCount;
 
-  /**
-   * Counts the lost request that {@code deciding} decided, and whose last attempt is {@code last}.
-   */
+  /** Counts the lost request that {@code deciding} decided. */
   @SuppressWarnings("EnumOrdinal") // An EnumMap would box each count.
-  public void addLoss(Attempt deciding, Attempt last, boolean booking) {
+  public void addLoss(Attempt deciding, boolean booking) {
     lostRequestsByOutcome[deciding.outcome().ordinal()]++;
     lostBookingsByOutcome[deciding.outcome().ordinal()] += booking ? 1 : 0;
+  }
+
+  /** Also times a welcome rider's lost request, whose last attempt is {@code last}. */
+  public void addWelcomeLoss(Attempt last) {
     slowLossCount += last.endNanos() - last.arrivalNanos() > ShedExemptions.BOUND_NANOS ? 1 : 0;
   }
 

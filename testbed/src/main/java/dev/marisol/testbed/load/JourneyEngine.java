@@ -208,6 +208,7 @@ final class JourneyEngine {
     private final long requestId;
     private final int stepIndex;
     private final boolean isAfterOrigin;
+    private final boolean isDependent;
     private final long recordedJourneyId;
     private final @Nullable String ticket;
 
@@ -224,6 +225,7 @@ final class JourneyEngine {
       stepIndex = getDraws(rider).getStepIndex(rider);
       isAfterOrigin = rider.dueNanos >= 0;
       recordedJourneyId = rider.hasStartRecord ? rider.journeyId : Sender.NO_JOURNEY;
+      isDependent = rider.sentCount > 1;
       ticket = rider.ticket;
     }
 
@@ -256,7 +258,8 @@ final class JourneyEngine {
                 recordedJourneyId,
                 stepIndex,
                 outcome.isAnswer() && !isStepAnswered(),
-                received != null));
+                received != null,
+                isDependent));
       }
       return received != null;
     }

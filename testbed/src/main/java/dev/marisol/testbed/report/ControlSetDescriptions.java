@@ -15,7 +15,7 @@ final class ControlSetDescriptions {
           "industry",
           "Standard practice: Resilience4j's concurrency limits, with deadlines, a retry budget, failover, coalescing, a near cache and stale-while-revalidate.",
           "on",
-          "This project's controls: each tier admits work by measured capacity and drops expired work, retries share a budget, and caches refill at a rate that the store can bear.",
+          "This project's controls: each tier admits work by measured capacity and drops expired work, the heaviest clients are shed first, retries share a budget, and caches refill at a rate that the store can bear.",
           "rescue",
           "Starts with controls off, and switches them on 20 s after the trigger ends.");
 

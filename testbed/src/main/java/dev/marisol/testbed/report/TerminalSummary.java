@@ -109,6 +109,11 @@ final class TerminalSummary {
     }
     table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
     table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
+    if (runs.stream().anyMatch(run -> run.result().run().hasUnwelcomeRiders())) {
+      table.addRow(
+          "lost requests of welcome riders",
+          result -> formatLoss(result, result.countWelcomeLostRequests()));
+    }
     table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
     table.addRow("lost journeys", PopulationReport::formatLostJourneys);
     table.addRow("seats sold", PopulationReport::formatSeatsSold);
