@@ -93,14 +93,19 @@ final class HeaderList extends HttpHeaders {
     return remove(name).addValid(name, value);
   }
 
-  /** Returns the lines of HTTP/1.1, each with its CRLF. */
-  byte[] encodeLines() {
+  /** Returns the length of the lines of HTTP/1.1, each with its CRLF. */
+  int countLineBytes() {
     int length = partCount / 2 * LINE_OVERHEAD;
     for (int index = 0; index < partCount; index++) {
       length += parts[index].length();
     }
-    byte[] lines = new byte[length];
-    for (int index = 0, offset = 0; index < partCount; index += 2) {
+    return length;
+  }
+
+  /** Writes those lines to {@code lines} from {@code startOffset}, and returns their end. */
+  int encodeLines(byte[] lines, int startOffset) {
+    int offset = startOffset;
+    for (int index = 0; index < partCount; index += 2) {
       offset = copyBytes(parts[index], lines, offset);
       lines[offset++] = ':';
       lines[offset++] = ' ';
@@ -108,11 +113,11 @@ final class HeaderList extends HttpHeaders {
       lines[offset++] = '\r';
       lines[offset++] = '\n';
     }
-    return lines;
+    return offset;
   }
 
   @SuppressWarnings("deprecation") // Each character is one byte of ISO 8859-1.
-  private static int copyBytes(CharSequence text, byte[] target, int offset) {
+  static int copyBytes(CharSequence text, byte[] target, int offset) {
     if (text instanceof AsciiString ascii) {
       ascii.copy(0, target, offset, ascii.length());
     } else {

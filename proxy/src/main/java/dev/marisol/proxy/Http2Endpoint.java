@@ -187,7 +187,7 @@ abstract class Http2Endpoint extends Http2EventAdapter {
 
   /** Adds the codec to the pipeline, with a connection window of {@code windowBytes}. */
   void addToPipeline(int windowBytes) {
-    ClosingHandler.addHandlers(channel.pipeline(), handler);
+    ClosingHandler.addHandlers(channel.pipeline(), new FrameJoiner(), handler);
     context = channel.pipeline().context(handler);
     try {
       connection

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -170,6 +171,28 @@ class ForwardingTest {
     assertThat(client.readHead().getStatus()).isEqualTo(204);
     assertThat(client.readHead().getStatus()).isEqualTo(103);
     assertThat(client.readMessageBody()).isEqualTo("ok");
+  }
+
+  /** The 10 MB of responses fill the client's socket, which then takes some of them in part. */
+  @ParameterizedTest
+  @EnumSource
+  void deliversPipelinedResponsesOfAnySizeIntactToAClientThatReadsLate(Hop hop) throws Exception {
+    IntFunction<String> createBody = index -> (index + ",").repeat(index * 7919 % 5000);
+    upstream.serve(
+        (head, server) ->
+            server.writeOk(createBody.apply(Integer.parseInt(head.line().split("[ /]", -1)[2]))));
+    RawConnection client = connect(hop);
+    int requestCount = 1000;
+    for (int index = 0; index < requestCount; index++) {
+      client.writeGet("/" + index);
+    }
+    for (int previousCount = -1; previousCount != upstream.requestCount.get(); Thread.sleep(300)) {
+      previousCount = upstream.requestCount.get();
+    }
+
+    for (int index = 0; index < requestCount; index++) {
+      assertThat(client.readMessageBody()).isEqualTo(createBody.apply(index));
+    }
   }
 
   @ParameterizedTest
