@@ -1,0 +1,33 @@
+# Journeys and several hosts for a user's service
+
+## Problem
+
+With single requests, the testbed ranked the fixes for a shop by lost requests, and the best of them left 400 seats held and unpaid. A purchase needs values from earlier replies, cookies, redirects and a token that expires.
+
+## Decisions
+
+| decision | the alternative, and why not |
+|---|---|
+| `service.login` is sent on demand: when a value of it is missing, and once after a 401 | As a first step it cannot renew a token, and bots without a journey could not use it. Renewing by `expires_in` needs a second declaration, and misses a revoked token |
+| Cookies and the login's values belong to the client, other values to the journey | With all of them in the journey, 50 bots would log in at every poll. With `client_count: 1`, all riders now share one token |
+| Each event loop keeps the last 20,000 clients | Sharing them between processes would make one rider's timing depend on another's |
+| A redirect is a request of its own | Followed inside the client, its load and its failures would be missing from the record |
+| A redirect to another origin is a failure | It would send load and credentials to a host that the user never named. Under the proxy the service's own URLs are such origins, so they are added to `redirect_origins` |
+| A step keeps its `{id}` through logins, redirects and refreshes | A refresh with a new id would make a second order at a service that is idempotent by id |
+| An answer without its value is a failure, and is retried | Failing the next step would blame the wrong request |
+| Names are checked when the file is read | A step that uses a value before its extraction would send the literal `{hold}` |
+| Extracted values are percent-encoded with their slashes | `{key}` keeps slashes, so that it can be a path. A reply must not be able to choose the next route |
+
+`{name}` is literal text unless the scenario extracts that name, since 0.4.0 allowed it in GraphQL bodies. With populations an unknown name is an error, except in GraphQL.
+
+## Several hosts
+
+The first host runs the commands. Every host watches the health of its own share, and a command waits until all have reported theirs, so a host that cannot reach the service prevents the fault.
+A runner that restarts cannot rejoin, because it would not know whether its command had run.
+
+With controls on, each host has a proxy of its own on loopback. One shared proxy would have to accept unauthenticated plain HTTP from the network, and would carry the credentials of an https service in the clear.
+The price is that several gates learn their limits separately, as they would in a deployment with several proxies.
+
+## The ticket shop
+
+`examples/ticket-shop/run people-and-bots`: 50 purchases start each second, and 50 bots raise their polling to three times the inventory's capacity.
