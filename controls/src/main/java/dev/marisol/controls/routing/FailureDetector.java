@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * EndpointSelector}.
  *
  * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time,
- * and is sent later too. Further probes back off to 50 ms, or to that allowance.
+ * and is sent later too. Further probes back off to 50 ms, or to that allowance. While the caller
+ * is {@linkplain Target#isCallerThrottled throttled}, they are 280 ms apart.
  *
  * <p>The hold time is for a silence that has just begun. An endpoint that was not heard recently,
  * as after a restart of this process, gets none.
@@ -45,6 +46,14 @@ public final class FailureDetector {
 
     /** Returns whether any call awaits its reply. */
     boolean hasPendingCalls();
+
+    /**
+     * Returns whether this process is short of CPU. It then reads replies late, and probes for each
+     * such silence would use up the CPU that it has.
+     */
+    default boolean isCallerThrottled() {
+      return false;
+    }
 
     /** Called after each change of health. */
     default void onHealthChanged(Health previous, Health current) {}
@@ -222,13 +231,14 @@ public final class FailureDetector {
 
   private void checkHealth() {
     boolean hasPendingCalls = target.hasPendingCalls();
+    long minProbeIntervalNanos = target.isCallerThrottled() ? KEEP_ALIVE_NANOS : 0;
     Health previous;
     Health current;
     boolean isProbeDue;
     synchronized (this) {
       timer = null;
       previous = health;
-      isProbeDue = updateHealth(scheduler.nanoTime());
+      isProbeDue = updateHealth(scheduler.nanoTime(), minProbeIntervalNanos);
       current = health;
       if (isSilent || hasPendingCalls) {
         scheduleCheck(current == Health.DOWN ? DOWN_CHECK_NANOS : CHECK_NANOS);
@@ -249,7 +259,8 @@ public final class FailureDetector {
   }
 
   /** Returns whether a probe is due. */
-  private boolean updateHealth(long nowNanos) {
+  private boolean updateHealth(long nowNanos, long minProbeIntervalNanos) {
+    boolean mayProbe = nowNanos - probedNanos >= minProbeIntervalNanos;
     long stallNanos = nowNanos - checkDueNanos;
     if (stallNanos > CHECK_NANOS / 2) {
       // While this process was stalled, it could not have heard the endpoint.
@@ -274,7 +285,7 @@ public final class FailureDetector {
       }
     }
     if (!isSilent) {
-      if (nowNanos - heardNanos < getPauseAllowanceNanos(nowNanos) / 2) {
+      if (!mayProbe || nowNanos - heardNanos < getPauseAllowanceNanos(nowNanos) / 2) {
         return false;
       }
       beginSilence(nowNanos);
@@ -290,8 +301,10 @@ public final class FailureDetector {
         silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
     health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
     // Probes back off, since an endpoint that is out of CPU has to answer every one.
-    return nowNanos - probedNanos
-        >= Math.max(getPauseAllowanceNanos(nowNanos), Math.min(silenceNanos / 2, DOWN_CHECK_NANOS));
+    return mayProbe
+        && nowNanos - probedNanos
+            >= Math.max(
+                getPauseAllowanceNanos(nowNanos), Math.min(silenceNanos / 2, DOWN_CHECK_NANOS));
   }
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */

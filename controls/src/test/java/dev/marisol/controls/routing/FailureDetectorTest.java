@@ -17,6 +17,7 @@ class FailureDetectorTest implements FailureDetector.Target {
   private final List<Health> changes = new ArrayList<>();
   private long latencyMillis = 1;
   private boolean isDropping;
+  private boolean isThrottled;
   private int probeCount;
 
   @Override
@@ -30,6 +31,11 @@ class FailureDetectorTest implements FailureDetector.Target {
   @Override
   public boolean hasPendingCalls() {
     return false;
+  }
+
+  @Override
+  public boolean isCallerThrottled() {
+    return isThrottled;
   }
 
   @Override
@@ -54,6 +60,20 @@ class FailureDetectorTest implements FailureDetector.Target {
 
     assertThat(changes).containsExactly(Health.SUSPECT, Health.DOWN, Health.HEALTHY);
     assertThat(probeCount).isLessThan(25);
+  }
+
+  @Test
+  void throttledCallerStillDetectsSilenceWithFewProbes() {
+    isThrottled = true;
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(100));
+    isDropping = true;
+    detector.recordCall();
+
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(changes).containsExactly(Health.SUSPECT, Health.DOWN);
+    assertThat(probeCount).isEqualTo(4);
   }
 
   @Test

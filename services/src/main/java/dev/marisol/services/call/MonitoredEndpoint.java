@@ -109,6 +109,11 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
+  public boolean isCallerThrottled() {
+    return loop.isThrottled();
+  }
+
+  @Override
   public boolean hasPendingCalls() {
     return client.getPendingCalls().size() > openProbeCount;
   }

@@ -50,12 +50,11 @@ class CpuShortageTest {
         seed, JsonFiles.readResource(CpuCosts.class, "/cpu-costs-of-stored-incidents.json"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "With the shipped costs, pacing cannot fit pings and feed polls into the quota",
-      withExceptions = AssertionError.class)
-  void nodesAtTheirQuotaRecoverWithTheShippedCosts() throws Exception {
-    assertNodesAtTheirQuotaRecover(1, CpuCosts.SHIPPED);
+  /** Pacing alone is not enough here, since a throttled node's pings would fill its quota. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesAtTheirQuotaRecoverWithTheShippedCosts(int seed) throws Exception {
+    assertNodesAtTheirQuotaRecover(seed, CpuCosts.SHIPPED);
   }
 
   private void assertNodesAtTheirQuotaRecover(int seed, CpuCosts costs) throws Exception {
