@@ -59,7 +59,8 @@ public final class Populations {
   public void startJourney(long journeyId, int population, long startNanos, int skippedCount)
       throws HistoryFormatException {
     Population owner = getPopulation(population);
-    if (!owner.hasJourney() || skippedCount >= owner.countRequestsPerStart()) {
+    if (!owner.hasJourney()
+        || (skippedCount > 0 && skippedCount >= owner.countRequestsPerStart())) {
       throw new HistoryFormatException(
           "population %d has no journey with over %d requests".formatted(population, skippedCount));
     }
@@ -75,8 +76,11 @@ public final class Populations {
    * all earlier ones: the first request of a rider who started in the measured period.
    */
   public boolean isOpenLoop(Sender sender) {
+    if (sender.dependent()) {
+      return false;
+    }
     OpenJourney journey = openJourneys.get(sender.journeyId());
-    return !sender.dependent() && (journey == null || !journey.isResumed);
+    return journey == null || !journey.isResumed;
   }
 
   /** Adds an attempt, which is {@code superseded} if another has answered its request. */

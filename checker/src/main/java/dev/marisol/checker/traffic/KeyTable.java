@@ -13,18 +13,41 @@ import java.util.stream.LongStream;
  * popular keys share few cache lines; a hash map of all keys misses the CPU cache on most lookups.
  */
 final class KeyTable {
+  private static final int BATCH_SIZE = 256;
+
   private final Int2ObjectOpenHashMap<long[]> daysByTrain = new Int2ObjectOpenHashMap<>();
+
+  /** Additions wait here, since the cache misses of a short loop overlap. */
+  private final int[] pendingTrains = new int[BATCH_SIZE];
+
+  private final int[] pendingDays = new int[BATCH_SIZE];
+  private final long[] pendingAmounts = new long[BATCH_SIZE];
+  private int pendingCount;
 
   KeyTable() {
     daysByTrain.defaultReturnValue(LongArrays.EMPTY_ARRAY);
   }
 
   void addValue(int train, int day, long amount) {
-    ensureDays(train, day + 1)[day] += amount;
+    pendingTrains[pendingCount] = train;
+    pendingDays[pendingCount] = day;
+    pendingAmounts[pendingCount++] = amount;
+    if (pendingCount == BATCH_SIZE) {
+      applyPendingAdditions();
+    }
+  }
+
+  private void applyPendingAdditions() {
+    for (int index = 0; index < pendingCount; index++) {
+      int day = pendingDays[index];
+      ensureDays(pendingTrains[index], day + 1)[day] += pendingAmounts[index];
+    }
+    pendingCount = 0;
   }
 
   /** Adds each value of the summary, and returns how many keys were nonzero on both sides. */
   long mergeSummary(SummaryMerger merger) {
+    applyPendingAdditions();
     LongArrayList ownRows = new LongArrayList();
     for (var entry : daysByTrain.int2ObjectEntrySet()) {
       long[] days = entry.getValue();
@@ -51,6 +74,7 @@ final class KeyTable {
   }
 
   LongStream streamNonzeroValues() {
+    applyPendingAdditions();
     return daysByTrain.values().stream().flatMapToLong(Arrays::stream).filter(value -> value != 0);
   }
 

@@ -32,26 +32,27 @@ final class PacedReader {
 
   private final EventLoop loop;
   private final List<Caller> gateways;
-  private final int maxWindow;
+
   private final ArrayDeque<Read> unsentReads = new ArrayDeque<>();
+  private int maxWindow;
   private int window = 1;
   private int openCount;
   private int gateway;
   private long lastResultNanos;
 
   /** Creates a reader that sends through the gateway at {@code gateway} until that fails. */
-  PacedReader(EventLoop loop, List<Caller> gateways, int gateway, int maxWindow) {
+  PacedReader(EventLoop loop, List<Caller> gateways, int gateway) {
     this.loop = loop;
     this.gateways = gateways;
     this.gateway = gateway;
-    this.maxWindow = maxWindow;
   }
 
   void addRead(Read read) {
     unsentReads.add(read);
   }
 
-  void start() {
+  void start(int newMaxWindow) {
+    maxWindow = newMaxWindow;
     lastResultNanos = loop.nanoTime();
     fillWindow();
   }

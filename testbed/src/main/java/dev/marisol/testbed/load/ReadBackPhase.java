@@ -28,6 +28,9 @@ final class ReadBackPhase {
   private static final int MIN_OPEN_READS = 512;
   private static final int MAX_OPEN_READS = 4096;
 
+  /** Between hosts a read takes about 20 ms, so each generator then reads back 6,000 a second. */
+  private static final int MIN_OPEN_READS_PER_GENERATOR = 128;
+
   /** The time of a read outside the store's service time, which is mostly waiting for polls. */
   private static final Duration TRANSIT_TIME = Duration.ofMillis(4);
 
@@ -45,6 +48,12 @@ final class ReadBackPhase {
   private final RiderHistoryWriter history;
 
   private final long originNanos;
+
+  /** The event loops of all generators, and the reads that they may have open together. */
+  private final int loopCount;
+
+  private final int openReadCount;
+
   private final List<PacedReader> readersByShard = new ArrayList<>();
   private final Int2IntOpenHashMap bookingCountsByKey = new Int2IntOpenHashMap();
 
@@ -55,16 +64,15 @@ final class ReadBackPhase {
     this.originNanos = originNanos;
     List<Caller> gateways = context.routes().redirectClients(context.gateways());
     KeyPartition partition = context.partition();
-    int shardCount = scenario.topology().storeShards();
-    int windowCount =
+    loopCount = partition.generatorCount() * context.share().loopCount();
+    openReadCount =
         Math.max(
-            shardCount * partition.generatorCount() * context.share().loopCount(),
-            MIN_WINDOW_COUNT);
-    int maxWindow = Math.max(countOpenReads(scenario.store()) / windowCount, MIN_SHARD_WINDOW);
-    for (int shard = 0; shard < shardCount; shard++) {
+            countOpenReads(scenario.store()),
+            MIN_OPEN_READS_PER_GENERATOR * partition.generatorCount());
+    for (int shard = 0; shard < scenario.topology().storeShards(); shard++) {
       int gateway =
           context.routes().selectGatewayOfShard(shard, shard + partition.generatorIndex());
-      readersByShard.add(new PacedReader(loop, gateways, gateway, maxWindow));
+      readersByShard.add(new PacedReader(loop, gateways, gateway));
     }
   }
 
@@ -88,7 +96,11 @@ final class ReadBackPhase {
         .limit(FINAL_READ_KEY_COUNT)
         .mapToInt(Int2IntMap.Entry::getIntKey)
         .forEach(key -> getReader(key).addRead(new AvailabilityRead(key)));
-    readersByShard.forEach(PacedReader::start);
+    // In a chain with cells, a generator has the keys of only a few shards.
+    int shardCount = (int) readersByShard.stream().filter(reader -> !reader.isFinished()).count();
+    int windowCount = Math.max(shardCount * loopCount, MIN_WINDOW_COUNT);
+    readersByShard.forEach(
+        reader -> reader.start(Math.max(openReadCount / windowCount, MIN_SHARD_WINDOW)));
   }
 
   boolean isFinished() {
