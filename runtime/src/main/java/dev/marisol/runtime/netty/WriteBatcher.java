@@ -242,7 +242,10 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   }
 
   private @Nullable EmulatedTcp findActiveTcp() {
-    return faults == null ? null : (emulatedTcp = faults.selectTcp(emulatedTcp));
+    if (faults != null) {
+      emulatedTcp = faults.selectTcp(emulatedTcp);
+    }
+    return emulatedTcp;
   }
 
   private void writeFinalOutput() {
