@@ -63,20 +63,19 @@ record CacheNodeSampler(
 
   private long sampleTtlNanos(int key, double idleSeconds, double evictionSeconds) {
     double rate = reads.getIndependentRate(distribution.getProbability(key));
-    double spanSeconds =
+    double ageSeconds =
         idleSeconds == openReads.getIdleSeconds(key)
-            ? openReads.getSpanSeconds(key)
-            : sampleSpanSeconds();
-    double ttlAtLastRead = sampleTtlAtFirstRead(rate, evictionSeconds) - spanSeconds;
-    if (ttlAtLastRead < 0 && spanSeconds > 0) {
-      // The entry expired during the cluster, whose next read filled it again.
-      double lifetimeSeconds = cache.getEntryLifetime().toNanos() / 1e9;
-      ttlAtLastRead =
+            ? openReads.getAgeSeconds(key)
+            : sampleAgeSeconds();
+    double ttlAtLastRead = sampleTtlAtRead(rate, evictionSeconds) - ageSeconds;
+    if (ttlAtLastRead < 0 && ageSeconds > 0) {
+      // The entry expired during the cluster, and the next read by anyone filled it again.
+      double waitSeconds =
           Math.min(
-              lifetimeSeconds,
-              lifetimeSeconds
-                  + ttlAtLastRead % (lifetimeSeconds + reads.meanGapSeconds() / 2)
-                  + reads.meanGapSeconds() / 2);
+              random.nextDouble() * reads.meanGapSeconds(),
+              random.nextExponential() / (reads.readRate() * distribution.getProbability(key)));
+      ttlAtLastRead =
+          cache.getEntryLifetime().toNanos() / 1e9 + Math.min(0, ttlAtLastRead + waitSeconds);
     }
     double ttlSeconds = ttlAtLastRead - idleSeconds;
     // How long ago an entry expired matters only within the staleness bound.
@@ -87,7 +86,7 @@ record CacheNodeSampler(
    * A read either fills the entry or hits one of an earlier fill, which has since survived each gap
    * between reads that could have exceeded {@code evictionSeconds}.
    */
-  private double sampleTtlAtFirstRead(double rate, double evictionSeconds) {
+  private double sampleTtlAtRead(double rate, double evictionSeconds) {
     double lifetimeSeconds = cache.getEntryLifetime().toNanos() / 1e9;
     double evictionRate = Math.max(1e-12, rate * StrictMath.exp(-rate * evictionSeconds));
     double evictedShare = -StrictMath.expm1(-evictionRate * lifetimeSeconds);
@@ -97,14 +96,14 @@ record CacheNodeSampler(
         : lifetimeSeconds + StrictMath.log1p(-random.nextDouble() * evictedShare) / evictionRate;
   }
 
-  /** Returns the time from the first read of a random cluster to its last. */
-  private double sampleSpanSeconds() {
+  /** Returns {@link ReadPattern.Cluster#finalAgeSeconds} of a random cluster. */
+  private double sampleAgeSeconds() {
     List<ReadPattern.Cluster> clusters = reads.clusters();
     double remainingRate = clusters.size() == 1 ? 0 : random.nextDouble() * reads.clusterRate();
     int index = 0;
     while (index < clusters.size() - 1 && remainingRate >= clusters.get(index).rate()) {
       remainingRate -= clusters.get(index++).rate();
     }
-    return clusters.get(index).spanSeconds();
+    return clusters.get(index).finalAgeSeconds();
   }
 }

@@ -17,14 +17,17 @@ final class OpenJourneyReads {
   /** By key, the time since the latest such read. Both arrays are empty without journeys. */
   private final float[] idleSeconds;
 
-  /** By key, the time from the first read of that journey to its latest. */
-  private final float[] spanSeconds;
+  /** By key, the age of the entry at that read, if only that journey had read it. */
+  private final float[] ageSeconds;
+
+  private final long lifetimeNanos;
 
   /** Replays the journeys on the keys for which {@code isNeeded} holds. */
   OpenJourneyReads(Scenario scenario, IntPredicate isNeeded) {
+    lifetimeNanos = scenario.cache().getEntryLifetime().toNanos();
     int keyCount = scenario.workload().hasJourneys() ? scenario.inventory().countKeys() : 0;
     idleSeconds = new float[keyCount];
-    spanSeconds = new float[keyCount];
+    ageSeconds = new float[keyCount];
     Arrays.fill(idleSeconds, Float.POSITIVE_INFINITY);
     if (keyCount == 0) {
       return;
@@ -54,12 +57,12 @@ final class OpenJourneyReads {
     return idleSeconds.length == 0 ? Double.POSITIVE_INFINITY : idleSeconds[key];
   }
 
-  double getSpanSeconds(int key) {
-    return spanSeconds[key];
+  double getAgeSeconds(int key) {
+    return ageSeconds[key];
   }
 
   private void addJourney(PopulationDraws draws, RiderState rider) {
-    long firstReadNanos = 0;
+    long fillNanos = 0;
     long lastReadNanos = 0;
     for (; rider.requestIndex < draws.countRequests(); draws.skipRequest(rider)) {
       Journey.Step step = draws.findStep(rider);
@@ -69,11 +72,13 @@ final class OpenJourneyReads {
       if (rider.dueNanos >= 0) {
         if (lastReadNanos < 0 && -lastReadNanos / 1e9 < idleSeconds[rider.key]) {
           idleSeconds[rider.key] = (float) (-lastReadNanos / 1e9);
-          spanSeconds[rider.key] = (float) ((lastReadNanos - firstReadNanos) / 1e9);
+          ageSeconds[rider.key] = (float) ((lastReadNanos - fillNanos) / 1e9);
         }
         return;
       }
-      firstReadNanos = Math.min(firstReadNanos, rider.dueNanos);
+      if (lastReadNanos == 0 || rider.dueNanos - fillNanos >= lifetimeNanos) {
+        fillNanos = rider.dueNanos;
+      }
       lastReadNanos = rider.dueNanos;
     }
   }

@@ -19,8 +19,12 @@ public record ReadPattern(
     double meanGapSeconds,
     List<Cluster> clusters) {
 
-  /** The reads of one population. {@code spanSeconds} is from a journey's first to its last. */
-  public record Cluster(double rate, double spanSeconds) {}
+  /**
+   * The reads of one population.
+   *
+   * @param finalAgeSeconds the age of the entry at a journey's last read, if nobody else reads it
+   */
+  public record Cluster(double rate, double finalAgeSeconds) {}
 
   /** Returns the pattern of {@code scenario} at {@code requestRate}, bookings included. */
   public static ReadPattern fromScenario(Scenario scenario, double requestRate) {
@@ -32,18 +36,21 @@ public record ReadPattern(
     List<Cluster> clusters = new ArrayList<>();
     double loneFillRate = 0;
     double gapRate = 0;
+    double openCount = 0;
     for (Population population : scenario.workload().populations()) {
       Journey journey = population.journey();
       List<Double> times = journey == null ? List.of(0.0) : listReadSeconds(journey);
       if (!times.isEmpty()) {
         double rate =
             requestRate * population.share() * (1 - population.bookingShare()) / times.size();
-        clusters.add(new Cluster(rate, times.get(times.size() - 1) - times.get(0)));
-        loneFillRate += rate * countFills(times, lifetimeSeconds);
+        List<Double> fillTimes = listFillSeconds(times, lifetimeSeconds);
+        double lastSeconds = times.get(times.size() - 1);
+        clusters.add(new Cluster(rate, lastSeconds - fillTimes.get(fillTimes.size() - 1)));
+        loneFillRate += rate * fillTimes.size();
+        openCount += rate * (lastSeconds - times.get(0));
         gapRate += rate * (times.size() - 1);
       }
     }
-    double openCount = clusters.stream().mapToDouble(each -> each.rate * each.spanSeconds).sum();
     return new ReadPattern(
         readRate,
         clusters.stream().mapToDouble(Cluster::rate).sum(),
@@ -79,15 +86,15 @@ public record ReadPattern(
     return times;
   }
 
-  private static int countFills(List<Double> readSeconds, double lifetimeSeconds) {
-    int count = 0;
+  private static List<Double> listFillSeconds(List<Double> readSeconds, double lifetimeSeconds) {
+    List<Double> fillTimes = new ArrayList<>();
     double expirySeconds = 0;
     for (double seconds : readSeconds) {
       if (seconds >= expirySeconds) {
-        count++;
+        fillTimes.add(seconds);
         expirySeconds = seconds + lifetimeSeconds;
       }
     }
-    return count;
+    return fillTimes;
   }
 }

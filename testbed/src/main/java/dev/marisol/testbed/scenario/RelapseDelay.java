@@ -17,6 +17,10 @@ import java.util.stream.Stream;
  * entry lifetime later. A chain that has survived a refill survives its repetition only if the
  * refill was no easier: if it met the final load, and the final capacity and settings. Otherwise a
  * run must last one lifetime after its last change. See journal/relapse-after-one-ttl.md.
+ *
+ * <p>That is the case with any action or autoscaler, with a rate that is ever 5%
+ * below the last one (also a released day's), and with a refill during which a fault holds back
+ * half of the traffic, or after which a gateway, booking or cache node is killed.
  */
 final class RelapseDelay {
   /** A rate of at least this share of the final rate counts as the final rate. */
@@ -37,21 +41,21 @@ final class RelapseDelay {
    * @param minEnd the end of the run if it is not extended
    */
   static Duration computeDelay(Scenario scenario, Duration minEnd) {
-    if (scenario.service() != null) {
-      return Duration.ZERO;
-    }
     Duration lowRateEnd = findEndOfLowRate(scenario.workload().rateProfile(), minEnd);
     // A fault ends journeys or delays them, so the load differs for one journey's length after it.
+    // That eases no refill, since its repetition would end journeys too.
     Duration journeyLag =
         scenario.faults().isEmpty() && lowRateEnd.isZero()
             ? Duration.ZERO
             : scenario.workload().getMaxJourneyDuration();
+    if (scenario.service() != null) {
+      return journeyLag;
+    }
     if (lowRateEnd.isZero()
-        && journeyLag.isZero()
         && scenario.actions().isEmpty()
         && scenario.autoscalers().isEmpty()
         && !hasEasedRefill(scenario)) {
-      return Duration.ZERO;
+      return journeyLag;
     }
     Duration windowStart = scenario.getRecoveryWindowStart(scenario.getTriggerEnd());
     Duration lastChange = Collections.max(List.of(windowStart, lowRateEnd));

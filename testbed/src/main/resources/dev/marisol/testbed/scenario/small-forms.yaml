@@ -1,7 +1,8 @@
 # The small forms of the shipped scenarios. A form sets some keys of each scenario that it lists.
 # Fewer nodes keep their tier's total pool and cache size, and the TTL or the cache size keeps the
 # hit ratio. After any change, run SmallFormsMain: it compares each form's verdicts with those of
-# the full scenario. docs/scenarios.md has the command.
+# the full scenario. After `mvn package`, with scenario names or for all:
+#   java -cp 'testbed/target/test-classes:testbed/target/lib/*' dev.marisol.testbed.sweep.SmallFormsMain
 
 - scenarios: [bookings-overload]
   set: {scale: 0.4, topology.gateways: 2, topology.booking_nodes: 3, topology.cache_nodes: 6,

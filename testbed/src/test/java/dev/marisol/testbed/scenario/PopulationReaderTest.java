@@ -59,10 +59,10 @@ class PopulationReaderTest {
   }
 
   @Test
-  void runsUntilTheJourneysOfTheTriggerAndTheirRefillHaveEnded() {
+  void runsUntilTheJourneysOfTheTriggerHaveEnded() {
     Scenario scenario = DOCUMENT.withAssignment("journeys.buy.0.think_time=20s").resolve();
 
-    assertThat(scenario.getRelapseDelay()).isEqualTo(Duration.ofSeconds(60 + 30));
+    assertThat(scenario.getRelapseDelay()).isEqualTo(Duration.ofSeconds(60));
   }
 
   @Test

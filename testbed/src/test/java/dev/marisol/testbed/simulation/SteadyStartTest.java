@@ -66,7 +66,7 @@ class SteadyStartTest {
 
   /** A preload that ignored the journeys in progress would give a hit ratio of about 60%. */
   @ParameterizedTest
-  @ValueSource(strings = {"500ms", "{min: 2s, max: 10s}"})
+  @ValueSource(strings = {"500ms", "{min: 2s, max: 10s}", "{min: 60s, max: 120s}"})
   void journeysHaveThePredictedHitRatioEarlyAndLate(String thinkTime) throws Exception {
     for (String triggerTime : List.of("3s", "70s")) {
       Scenario scenario =

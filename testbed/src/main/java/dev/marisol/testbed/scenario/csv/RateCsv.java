@@ -19,7 +19,21 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a series of time and request rate as Grafana or a spreadsheet exports it. */
+/**
+ * Reads a series of time and request rate as Grafana or a spreadsheet exports it.
+ *
+ * <p>Times may be dates, clock, epoch or elapsed times, in either order. Rates may be {@code
+ * 45,200} or {@code 45.2K req/s}. The header or the cells state the unit, as in {@code rps}, {@code
+ * K requests per minute} or {@code time (s)}. So does a series that is named {@code
+ * sum(rate(...))}, {@code sum:metric{...}.as_rate()} or {@code RequestCount}. The header {@code
+ * rate} means requests/s. UTF-16, semicolons and tabs are accepted.
+ *
+ * <p>Any number in a title, a comment, a footer or a text column needs {@code rate_unit}, except a
+ * date, a clock time, the digits of a name such as {@code us-east-1}, and a footer with the sum,
+ * mean, minimum or maximum of the rates. So does another unit or multiplier there, a query, a
+ * minute or an hour. Other words are not interpreted, so under the header {@code rate} any text
+ * needs it, unless a note is wholly the unit.
+ */
 public final class RateCsv {
   /** The keys of {@code workload.rate_csv}; the file itself must settle each null option. */
   public record Options(
