@@ -267,6 +267,13 @@ public final class RunningNode implements RiderHandler {
     }
   }
 
+  /** See {@link CacheHolder#restoreLifetimes}. */
+  public void restoreLifetimes(long leadNanos) {
+    if (service instanceof CacheHolder holder) {
+      holder.restoreLifetimes(leadNanos);
+    }
+  }
+
   /** Forgets the share of a CPU that the loop has learned from its stalls. */
   public void restartPacing() {
     environment.loop().setPacing(false, 0);

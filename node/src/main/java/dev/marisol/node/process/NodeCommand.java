@@ -32,6 +32,8 @@ public sealed interface NodeCommand {
 
     void preloadCache(PreloadCache command);
 
+    void restoreLifetimes(long leadNanos);
+
     void verifyFiles();
   }
 
@@ -112,6 +114,14 @@ public sealed interface NodeCommand {
   record RequireMark(HighWaterMark mark, String markPath) implements NodeCommand {
     @Override
     public void applyTo(Handler handler) {}
+  }
+
+  /** Undoes the ageing of the node's entries since {@link PreloadCache}. */
+  record RestoreLifetimes(long leadNanos) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.restoreLifetimes(leadNanos);
+    }
   }
 
   /** Replaces the contents of the node's caches. */

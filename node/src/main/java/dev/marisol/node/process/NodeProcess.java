@@ -163,6 +163,11 @@ final class NodeProcess implements NodeCommand.Handler {
     runOnEachLoop(RunningNode::restartPacing);
   }
 
+  @Override
+  public void restoreLifetimes(long leadNanos) {
+runOnEachLoop(running -> running.restoreLifetimes(leadNanos));
+  }
+
   /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */
   @Override
   public void verifyFiles() {

@@ -33,6 +33,7 @@ class NodeProtocolTest {
             new NodeCommand.SetAddress(3, 2, new NodeAddress("b", 4, 5, 6)),
             new NodeCommand.VerifyFiles(),
             new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5), "marks/store-0-0.0"),
+            new NodeCommand.RestoreLifetimes(5),
             new NodeCommand.PreloadCache(
                 new WarmState(
                     IntList.of(7), LongList.of(Long.MAX_VALUE), IntList.of(7, -8), List.of(1, 2))));

@@ -58,6 +58,10 @@ public final class AvailabilityCache {
     }
   }
 
+  public void restoreLifetimes(long leadNanos) {
+table.restoreLifetimes(leadNanos);
+  }
+
   /** Stores {@code fill}, unless its token is another process's or a more recent entry exists. */
   public void fill(Fill fill) {
     if (fill.token().incarnation() == incarnation) {

@@ -44,6 +44,8 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
   /** By shard, the indexes of the rows whose version its feed has not reached. */
   private final List<IntSet> pendingRows;
 
+  private long resetNanos;
+
   public AvailabilityTable(
       ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
     this.settings = settings;
@@ -147,6 +149,7 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
     pendingRows.forEach(IntSet::clear);
     eviction.clear();
     long nowNanos = clock.nanoTime();
+    resetNanos = nowNanos;
     long lifetimeNanos =
         Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
     for (int index = 0; index < state.keys().size(); index++) {
@@ -162,6 +165,19 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
               nowNanos - ageNanos,
               nowNanos + ttlNanos));
     }
+  }
+
+  /** See {@link CacheHolder#restoreLifetimes}. */
+  public void restoreLifetimes(long leadNanos) {
+    long elapsedNanos = clock.nanoTime() + leadNanos - resetNanos;
+    resetNanos += elapsedNanos;
+    rowIndexes
+        .values()
+        .forEach(
+            (int index) -> {
+              CacheRow row = rows.getRow(index);
+              row.setExpiryNanos(row.getExpiryNanos() + elapsedNanos);
+            });
   }
 
   /** Removes the rows whose keys match {@code isRemoved}. */

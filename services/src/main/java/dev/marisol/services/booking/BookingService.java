@@ -94,6 +94,11 @@ public final class BookingService implements Service, CacheHolder {
   }
 
   @Override
+  public void restoreLifetimes(long leadNanos) {
+reader.getLocalCaches().restoreLifetimes(leadNanos);
+  }
+
+  @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest) {
       riderHandler.handle(request, context, responder);

@@ -168,6 +168,11 @@ final class LocalCaches implements CacheHolder {
     handoff.reset();
   }
 
+  @Override
+  public void restoreLifetimes(long leadNanos) {
+near.restoreLifetimes(leadNanos);
+  }
+
   /** A miss reports its node's entry count, but a node that is warm may give only hits. */
   private void requestEntryCount(Downstream downstream, int key) {
     int cacheIndex = downstream.getCacheIndex(key);

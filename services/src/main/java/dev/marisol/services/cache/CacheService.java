@@ -79,6 +79,11 @@ public final class CacheService implements Service, CacheHolder {
   }
 
   @Override
+  public void restoreLifetimes(long leadNanos) {
+cache.restoreLifetimes(leadNanos);
+  }
+
+  @Override
   public void start() {
     poller.start();
   }

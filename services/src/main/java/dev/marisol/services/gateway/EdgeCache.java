@@ -116,6 +116,11 @@ final class EdgeCache implements RequestHandler, CacheHolder {
     table.reset(state);
   }
 
+  @Override
+  public void restoreLifetimes(long leadNanos) {
+table.restoreLifetimes(leadNanos);
+  }
+
   private void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {
     float edgeShare = popularity.recordForwardedRead(read.key());
     if (misses.tryJoinCall(read.key(), context, responder)) {

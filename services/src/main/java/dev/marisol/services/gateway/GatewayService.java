@@ -148,6 +148,11 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   @Override
+  public void restoreLifetimes(long leadNanos) {
+if (edgeCache != null) { edgeCache.restoreLifetimes(leadNanos); }
+  }
+
+  @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest riderRequest) {
       handleRiderRequest(riderRequest, context, responder);

@@ -327,6 +327,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     sendCommand(node, new NodeCommand.PreloadCache(awaitPreload().getState(node)), onLoaded);
   }
 
+  @Override
+  public void restoreLifetimes(int node, long leadNanos, Runnable onRestored) {
+    sendCommand(node, new NodeCommand.RestoreLifetimes(leadNanos), onRestored);
+  }
+
   /** The first generator host describes the whole cache tier to the checker. */
   private static CachePreload samplePreload(
       Scenario scenario, ControlSet controls, ClusterLayout layout) {

@@ -64,6 +64,11 @@ public interface ClusterControl {
   /** Replaces the contents of a node's caches by its seeded steady state. */
   void preloadCache(int node, Runnable onLoaded);
 
+  /** Undoes the ageing of a node's entries since {@link #preloadCache}, where that takes time. */
+  default void restoreLifetimes(int node, long leadNanos, Runnable onRestored) {
+    onRestored.run();
+  }
+
   /** Copies a store replica's disk, as its {@link DiskImage#SAVED} image. */
   void saveDisk(int node, Runnable onSaved);
 

@@ -12,7 +12,6 @@ import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
-import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -80,13 +79,12 @@ public final class CachePreload {
     cells = new Cells(topology);
     layout = ServiceControls.createCacheLayout(settings);
     distribution = scenario.createKeyDistribution();
-    ReadPattern reads =
-        ReadPattern.fromScenario(scenario, scenario.workload().rateProfile().getRate(0));
-    readRate = reads.readRate();
+    readRate =
+        scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
     entryCountsByCacheIndex = new int[topology.cacheNodes()];
     boolean hasCopies = layout.controls().hasNearCache() || layout.countEdgeEntries() > 0;
     BitSet sampled = selectNodes(selected, hasCopies);
-    sampleCacheTier(scenario, reads, sampled);
+    sampleCacheTier(scenario, sampled);
     ttlNanosByKey = new long[hasCopies ? settings.inventory().countKeys() : 0];
     if (hasCopies) {
       statesByNode.values().forEach(this::indexEntries);
@@ -138,7 +136,7 @@ public final class CachePreload {
     return statesByNode.getOrDefault(nodeIndex, WarmState.EMPTY);
   }
 
-  private void sampleCacheTier(Scenario scenario, ReadPattern reads, BitSet sampled) {
+  private void sampleCacheTier(Scenario scenario, BitSet sampled) {
     int firstNode = topology.getFirstIndex(Tier.CACHE);
     List<IntArrayList> keysByIndex =
         partitionKeys(topology.cacheNodes(), key -> Placement.getCacheNode(key, topology));
@@ -149,12 +147,16 @@ public final class CachePreload {
     if (indexes.isEmpty()) {
       return;
     }
-    OpenJourneyReads openReads =
-        new OpenJourneyReads(scenario, key -> sampled.get(getCacheNode(key)));
+    KeyHistory history =
+        scenario.workload().hasJourneys()
+            ? new JourneyKeyHistory(scenario, distribution, key -> sampled.get(getCacheNode(key)))
+            : new PoissonKeyHistory(
+                key -> readRate * distribution.getProbability(key),
+                scenario.cache().getEntryLifetime().toNanos() / 1e9);
     for (int index : indexes.stream().toArray()) {
       RandomGenerator random = randomOfNode.apply(firstNode + index);
       CacheNodeSampler sampler =
-          new CacheNodeSampler(distribution, reads, openReads, scenario.cache(), random);
+          new CacheNodeSampler(history, scenario.cache(), random);
       IntList keys = keysByIndex.get(index);
       statesByNode.put(
           firstNode + index,

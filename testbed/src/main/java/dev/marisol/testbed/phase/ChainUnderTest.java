@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import java.util.function.BiConsumer;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -179,13 +180,16 @@ public final class ChainUnderTest implements SystemUnderTest {
     return nodes
         .commandNodes(listNodesWithOldDisk(), cluster::saveDisk)
         .thenCompose(done -> context.hosts().waitForHosts("preload"))
-        .thenCompose(
-            done ->
-                nodes.commandNodes(
-                    IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)),
-                    cluster::preloadCache))
+        .thenCompose(done -> commandCachingNodes(cluster::preloadCache))
+        .thenCompose(done -> context.hosts().waitForHosts("preloaded"))
+        .thenCompose(done -> commandCachingNodes((node, onDone) -> cluster.restoreLifetimes(node, MeasuredPeriod.START_DELAY_NANOS, onDone)))
         .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
         .thenCompose(done -> context.hosts().waitForHosts("start"));
+  }
+
+  private CompletableFuture<Void> commandCachingNodes(BiConsumer<Integer, Runnable> command) {
+    return nodes.commandNodes(
+        IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)), command);
   }
 
   /** Every rider has finished, so no caller waits for a request that is still queued. */

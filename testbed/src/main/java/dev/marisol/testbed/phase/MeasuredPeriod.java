@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** Runs the load, the faults and the actions, until the recovery window after them has passed. */
 final class MeasuredPeriod {
-  /** Time for the generators to receive the start, during which preloaded entries already age. */
-  private static final long START_DELAY_NANOS = 200_000_000L;
+  /** Time for the generators to receive the start. In a simulation, preloaded entries age in it. */
+  static final long START_DELAY_NANOS = 200_000_000L;
 
   /** A fault that is not confirmed removed this long after its scheduled end never will be. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(60);

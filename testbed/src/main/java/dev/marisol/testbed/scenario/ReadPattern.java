@@ -7,33 +7,17 @@ import java.util.List;
  * How the reads of a healthy run cluster. A journey reads one key several times, so it fills a
  * cache less often than as many independent reads would. Rates are per second, over all keys.
  *
- * @param clusterRate the rate of single reads, and of journeys that have a read
- * @param loneFillRate the rate of fills if no two clusters had the same key
+ * @param loneFillRate the rate of fills if no two journeys or single reads had the same key
  * @param meanGapSeconds the mean time between two reads of one journey
- * @param clusters the kinds of cluster
  */
-public record ReadPattern(
-    double readRate,
-    double clusterRate,
-    double loneFillRate,
-    double meanGapSeconds,
-    List<Cluster> clusters) {
-
-  /**
-   * The reads of one population.
-   *
-   * @param finalAgeSeconds the age of the entry at a journey's last read, if nobody else reads it
-   */
-  public record Cluster(double rate, double finalAgeSeconds) {}
-
+public record ReadPattern(double readRate, double loneFillRate, double meanGapSeconds) {
   /** Returns the pattern of {@code scenario} at {@code requestRate}, bookings included. */
   public static ReadPattern fromScenario(Scenario scenario, double requestRate) {
     double readRate = requestRate * (1 - scenario.workload().bookingShare());
     if (!scenario.workload().hasJourneys()) {
-      return new ReadPattern(readRate, readRate, readRate, 0, List.of(new Cluster(readRate, 0)));
+      return new ReadPattern(readRate, readRate, 0);
     }
     double lifetimeSeconds = scenario.cache().getEntryLifetime().toNanos() / 1e9;
-    List<Cluster> clusters = new ArrayList<>();
     double loneFillRate = 0;
     double gapRate = 0;
     double openCount = 0;
@@ -43,27 +27,19 @@ public record ReadPattern(
       if (!times.isEmpty()) {
         double rate =
             requestRate * population.share() * (1 - population.bookingShare()) / times.size();
-        List<Double> fillTimes = listFillSeconds(times, lifetimeSeconds);
-        double lastSeconds = times.get(times.size() - 1);
-        clusters.add(new Cluster(rate, lastSeconds - fillTimes.get(fillTimes.size() - 1)));
-        loneFillRate += rate * fillTimes.size();
-        openCount += rate * (lastSeconds - times.get(0));
+        loneFillRate += rate * countFills(times, lifetimeSeconds);
+        openCount += rate * (times.get(times.size() - 1) - times.get(0));
         gapRate += rate * (times.size() - 1);
       }
     }
-    return new ReadPattern(
-        readRate,
-        clusters.stream().mapToDouble(Cluster::rate).sum(),
-        loneFillRate,
-        gapRate == 0 ? 0 : openCount / gapRate,
-        List.copyOf(clusters));
+    return new ReadPattern(readRate, loneFillRate, gapRate == 0 ? 0 : openCount / gapRate);
   }
 
   /**
    * Returns the rate of independent reads that would fill a key of {@code probability} as often as
    * its reads do. That is the inverse of the mean wait from an expiry to the next read. Within one
    * gap every read can end the wait. If none has come by then, no journey is in progress, and the
-   * wait ends with a new cluster.
+   * wait ends with a new journey or a single read.
    */
   public double getIndependentRate(double probability) {
     if (loneFillRate == readRate || probability == 0) {
@@ -86,15 +62,15 @@ public record ReadPattern(
     return times;
   }
 
-  private static List<Double> listFillSeconds(List<Double> readSeconds, double lifetimeSeconds) {
-    List<Double> fillTimes = new ArrayList<>();
+  private static int countFills(List<Double> readSeconds, double lifetimeSeconds) {
+    int count = 0;
     double expirySeconds = 0;
     for (double seconds : readSeconds) {
       if (seconds >= expirySeconds) {
-        fillTimes.add(seconds);
+        count++;
         expirySeconds = seconds + lifetimeSeconds;
       }
     }
-    return fillTimes;
+    return count;
   }
 }
