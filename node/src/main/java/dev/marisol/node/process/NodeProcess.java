@@ -165,7 +165,7 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-runOnEachLoop(running -> running.restoreLifetimes(leadNanos));
+    runOnEachLoop(running -> running.restoreLifetimes(leadNanos));
   }
 
   /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */

@@ -59,7 +59,7 @@ public final class AvailabilityCache {
   }
 
   public void restoreLifetimes(long leadNanos) {
-table.restoreLifetimes(leadNanos);
+    table.restoreLifetimes(leadNanos);
   }
 
   /** Stores {@code fill}, unless its token is another process's or a more recent entry exists. */

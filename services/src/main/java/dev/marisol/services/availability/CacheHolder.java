@@ -9,7 +9,9 @@ public interface CacheHolder {
   void resetCaches(WarmState state);
 
   /**
-   * Makes each entry have, {@code leadNanos} from now, the TTL that it had at {@link #resetCaches}. No request may have arrived since. Preloading a large chain takes seconds, in which a tenth of its entries would expire.
+   * Makes each entry have, {@code leadNanos} from now, the TTL that it had at {@link #resetCaches}.
+   * No request may have arrived since. Preloading a large chain takes seconds, in which a tenth of
+   * its entries would expire.
    */
   void restoreLifetimes(long leadNanos);
 }

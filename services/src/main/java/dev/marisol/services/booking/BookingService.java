@@ -95,7 +95,7 @@ public final class BookingService implements Service, CacheHolder {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-reader.getLocalCaches().restoreLifetimes(leadNanos);
+    reader.getLocalCaches().restoreLifetimes(leadNanos);
   }
 
   @Override

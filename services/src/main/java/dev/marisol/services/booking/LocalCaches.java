@@ -170,7 +170,7 @@ final class LocalCaches implements CacheHolder {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-near.restoreLifetimes(leadNanos);
+    near.restoreLifetimes(leadNanos);
   }
 
   /** A miss reports its node's entry count, but a node that is warm may give only hits. */

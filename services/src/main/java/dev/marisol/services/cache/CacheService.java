@@ -80,7 +80,7 @@ public final class CacheService implements Service, CacheHolder {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-cache.restoreLifetimes(leadNanos);
+    cache.restoreLifetimes(leadNanos);
   }
 
   @Override

@@ -118,7 +118,7 @@ final class EdgeCache implements RequestHandler, CacheHolder {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-table.restoreLifetimes(leadNanos);
+    table.restoreLifetimes(leadNanos);
   }
 
   private void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {

@@ -149,7 +149,9 @@ public final class GatewayService implements Service, CacheHolder {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-if (edgeCache != null) { edgeCache.restoreLifetimes(leadNanos); }
+    if (edgeCache != null) {
+      edgeCache.restoreLifetimes(leadNanos);
+    }
   }
 
   @Override

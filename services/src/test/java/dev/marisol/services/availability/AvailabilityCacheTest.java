@@ -65,6 +65,18 @@ class AvailabilityCacheTest {
   }
 
   @Test
+  void countsAPreloadedTtlFromTheStartOfTheRun() {
+    applyPoll(0);
+    cache.reset(new WarmState(List.of(KEY), List.of(2 * SECOND), List.of(), List.of()));
+    world.runFor(3 * SECOND);
+    applyPoll(0);
+    cache.restoreLifetimes(SECOND);
+
+    assertThat(((SeatSnapshot) cache.get(KEY)).expiresAtNanos())
+        .isEqualTo(environment.loop().nanoTime() + 3 * SECOND);
+  }
+
+  @Test
   void countsAgeFromWhenThePollWasSent() {
     applyPoll(0);
     fillKey(KEY, readToken(KEY), EMPTY, 0);

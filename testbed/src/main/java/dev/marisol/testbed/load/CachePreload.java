@@ -155,8 +155,7 @@ public final class CachePreload {
                 scenario.cache().getEntryLifetime().toNanos() / 1e9);
     for (int index : indexes.stream().toArray()) {
       RandomGenerator random = randomOfNode.apply(firstNode + index);
-      CacheNodeSampler sampler =
-          new CacheNodeSampler(history, scenario.cache(), random);
+      CacheNodeSampler sampler = new CacheNodeSampler(history, scenario.cache(), random);
       IntList keys = keysByIndex.get(index);
       statesByNode.put(
           firstNode + index,

@@ -1,12 +1,12 @@
 package dev.marisol.testbed.load;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.marisol.testbed.scenario.Journey;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.ReadPattern;
 import dev.marisol.testbed.scenario.Scenario;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.temporal.ChronoUnit;
@@ -76,7 +76,8 @@ final class JourneyKeyHistory implements KeyHistory {
       double readingShare = population.journey() == null ? 1 - population.bookingShare() : 1;
       readers.add(
           new Readers(
-              draws, rate * population.share() * readingShare / population.countRequestsPerStart()));
+              draws,
+              rate * population.share() * readingShare / population.countRequestsPerStart()));
       ArrivalStream starts =
           draws.createStarts(
               sources, OfferedLoad.fromScenario(scenario), draws.getMaxDurationNanos());

@@ -8,7 +8,8 @@ interface KeyHistory {
   double sampleIdleSeconds(int key, RandomGenerator random);
 
   /**
-   * Returns what remained of the TTL of {@code key} just after its last read. It follows {@link #sampleIdleSeconds}.
+   * Returns what remained of the TTL of {@code key} just after its last read. It follows {@link
+   * #sampleIdleSeconds}.
    *
    * @param evictionSeconds the time without a read after which an entry is evicted
    */

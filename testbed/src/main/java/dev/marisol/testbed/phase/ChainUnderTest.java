@@ -1,6 +1,5 @@
 package dev.marisol.testbed.phase;
 
-import java.util.function.BiConsumer;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -182,7 +182,11 @@ public final class ChainUnderTest implements SystemUnderTest {
         .thenCompose(done -> context.hosts().waitForHosts("preload"))
         .thenCompose(done -> commandCachingNodes(cluster::preloadCache))
         .thenCompose(done -> context.hosts().waitForHosts("preloaded"))
-        .thenCompose(done -> commandCachingNodes((node, onDone) -> cluster.restoreLifetimes(node, MeasuredPeriod.START_DELAY_NANOS, onDone)))
+        .thenCompose(
+            done ->
+                commandCachingNodes(
+                    (node, onDone) ->
+                        cluster.restoreLifetimes(node, MeasuredPeriod.START_DELAY_NANOS, onDone)))
         .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
         .thenCompose(done -> context.hosts().waitForHosts("start"));
   }

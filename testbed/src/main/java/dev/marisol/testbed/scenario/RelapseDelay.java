@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * refill was no easier: if it met the final load, and the final capacity and settings. Otherwise a
  * run must last one lifetime after its last change. See journal/relapse-after-one-ttl.md.
  *
- * <p>That is the case with any action or autoscaler, with a rate that is ever 5%
- * below the last one (also a released day's), and with a refill during which a fault holds back
- * half of the traffic, or after which a gateway, booking or cache node is killed.
+ * <p>That is the case with any action or autoscaler, with a rate that is ever 5% below the last one
+ * (also a released day's), and with a refill during which a fault holds back half of the traffic,
+ * or after which a gateway, booking or cache node is killed.
  */
 final class RelapseDelay {
   /** A rate of at least this share of the final rate counts as the final rate. */
