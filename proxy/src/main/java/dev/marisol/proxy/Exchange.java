@@ -3,11 +3,15 @@ package dev.marisol.proxy;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionRequest;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.fairness.ClientGate;
+import dev.marisol.controls.fairness.TicketHeaders;
+import dev.marisol.controls.fairness.WaitingRoom;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -43,6 +47,10 @@ final class Exchange extends LoopMember implements RequestHandler {
 
   private RequestContext context = RequestContext.DEFAULT;
   private @Nullable CompletableFuture<Permit> decision;
+
+  /** Null for a long poll, and unless admission is enforced. */
+  private ClientGate.@Nullable Decision clientDecision;
+
   private @Nullable Permit permit;
   private @Nullable UpstreamCall call;
   private boolean hasResponseBegun;
@@ -83,6 +91,9 @@ final class Exchange extends LoopMember implements RequestHandler {
       startCall(context.withDeadline(Deadline.NONE));
       return;
     }
+    if (controls.gate.getMode() == Mode.ENFORCE && !tryAdmitClient()) {
+      return;
+    }
     AdmissionRequest admission = new AdmissionRequest(context, match.route().getName(), 0);
     Permit immediate = controls.gate.tryAcquire(admission);
     if (immediate != null) {
@@ -93,13 +104,31 @@ final class Exchange extends LoopMember implements RequestHandler {
     }
   }
 
+  /** Ranks the request. Returns false, and ends the exchange, if its client must wait. */
+  private boolean tryAdmitClient() {
+    ClientHeaders headers = new ClientHeaders(request.head().headers());
+    clientDecision =
+        controls.clientGate.admitRequest(
+            headers.readClientId(controls.settings.clients().identity()),
+            controls.clientGate.room() == null ? null : headers.readTicket(),
+            context.priority());
+    context = context.withPriority(clientDecision.getPriority());
+    WaitingRoom.Wait wait = clientDecision.getWait();
+    if (wait != null) {
+      sendProblem(Problem.createWait(wait, request));
+    }
+    return wait == null;
+  }
+
   private void applyDecision(Permit decided) {
     decision = null;
     ShedReason reason = decided.getShedReason();
     if (client == null) {
       decided.discard();
     } else if (reason != null) {
-      sendProblem(Problem.getShed(reason));
+      WaitingRoom.Wait wait =
+          clientDecision == null ? null : clientDecision.recordShed(context.deadline());
+      sendProblem(wait == null ? Problem.getShed(reason) : Problem.createWait(wait, request));
     } else {
       permit = decided;
       loop.lagCompensator.pausePermit(decided);
@@ -228,6 +257,9 @@ final class Exchange extends LoopMember implements RequestHandler {
       }
       permit = null;
     }
+    if (clientDecision != null) {
+      recordClientResponse(clientDecision, head);
+    }
     // Scanners get redirects and client errors, and would fill the table with their paths.
     if (!match.isKnown()
         && statusClass != HttpStatusClass.REDIRECTION
@@ -236,6 +268,16 @@ final class Exchange extends LoopMember implements RequestHandler {
     }
     match.route().recordResponse(statusCode);
     match.route().recordLatency(context.deadline().getElapsedNanos());
+  }
+
+  private void recordClientResponse(ClientGate.Decision admitted, HttpResponse head) {
+    if (head.status().codeClass() != HttpStatusClass.SERVER_ERROR) {
+      admitted.recordAnswer(context.deadline());
+    }
+    String ticket = admitted.findAdmissionTicket();
+    if (ticket != null) {
+      TicketHeaders.writeTicket(ticket, HeaderList.of(head)::addValid);
+    }
   }
 
   @Override

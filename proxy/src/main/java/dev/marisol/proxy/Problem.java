@@ -1,6 +1,8 @@
 package dev.marisol.proxy;
 
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.fairness.TicketHeaders;
+import dev.marisol.controls.fairness.WaitingRoom;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -16,6 +18,9 @@ import java.util.Objects;
 
 /** A response of the proxy itself, with the same body as the library's servlet filter sends. */
 final class Problem {
+  private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/problem+json");
+  private static final AsciiString RETRY_AFTER_SECONDS = AsciiString.cached("1");
+
   static final Problem UNREACHABLE =
       new Problem(
           HttpResponseStatus.BAD_GATEWAY, "upstream_unreachable", "the request was not sent");
@@ -30,8 +35,6 @@ final class Problem {
   static final Problem BODY_TIMEOUT =
       new Problem(HttpResponseStatus.REQUEST_TIMEOUT, "body_timeout", "the body is incomplete");
 
-  private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/problem+json");
-  private static final AsciiString RETRY_AFTER_SECONDS = AsciiString.cached("1");
   private static final Map<ShedReason, Problem> SHEDS = new EnumMap<>(ShedReason.class);
 
   static {
@@ -42,15 +45,38 @@ final class Problem {
   }
 
   final HttpResponseStatus status;
+
+  /** All but {@code Content-Length}. No thread changes them. */
+  private final HeaderList headers;
+
   private final byte[] body;
 
   /** {@code detail} must need no JSON escapes, so it must not quote the request. */
   Problem(HttpResponseStatus status, String code, String detail) {
-    this.status = status;
-    body =
+    this(
+        status,
+        new HeaderList(),
         "{\"status\":%s,\"code\":\"%s\",\"detail\":\"%s\"}"
             .formatted(status.codeAsText(), code, detail)
-            .getBytes(StandardCharsets.US_ASCII);
+            .getBytes(StandardCharsets.US_ASCII));
+    headers.add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+      headers.add(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+    }
+  }
+
+  private Problem(HttpResponseStatus status, HeaderList headers, byte[] body) {
+    this.status = status;
+    this.headers = headers;
+    this.body = body;
+  }
+
+  static Problem createWait(WaitingRoom.Wait wait, ClientRequest request) {
+    HeaderList headers = new HeaderList();
+    byte[] body =
+        TicketHeaders.writeWait(
+            wait, request.head().method().name(), request.head().headers()::get, headers::add);
+    return new Problem(HttpResponseStatus.TOO_MANY_REQUESTS, headers, body);
   }
 
   static Problem getShed(ShedReason reason) {
@@ -62,13 +88,8 @@ final class Problem {
   }
 
   void writeTo(ClientStream client, boolean isHeadRequest) {
-    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, new HeaderList());
-    head.headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
-      head.headers().add(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
-    }
+    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers.copy());
+    head.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     client.writeHead(head, isHeadRequest);
     if (!isHeadRequest) {
       client.writeContent(new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));

@@ -1,11 +1,16 @@
 package dev.marisol.proxy;
 
 import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.cache.RequestCoalescer;
+import dev.marisol.controls.fairness.ClientGate;
+import dev.marisol.controls.fairness.ClientRanker;
+import dev.marisol.controls.fairness.WaitingRoom;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.routing.EndpointSelector;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,6 +29,7 @@ final class ProxyControls {
   final ProxySettings settings;
   final ProxyMetrics metrics = new ProxyMetrics();
   final WorkerGate gate;
+  final ClientGate clientGate;
   final RetryBudget retryBudget = new RetryBudget(RETRY_RATIO);
   final RequestCoalescer<CoalescedRead.Key, Optional<CoalescedRead.SharedResponse>> coalescer =
       new RequestCoalescer<>(MAX_COALESCED_COUNT);
@@ -41,6 +47,13 @@ final class ProxyControls {
             .healthyTimeoutShare(settings.healthyTimeoutShare())
             .longQueueDuration(LONG_QUEUE_DURATION)
             .build();
+    ProxySettings.Clients clients = settings.clients();
+    clientGate =
+        new ClientGate(
+            clients.hasFairness()
+                ? new ClientRanker(clients.burstCount(), NanoClock.SYSTEM, InstantSource.system())
+                : null,
+            clients.ticketKey() == null ? null : new WaitingRoom(clients.ticketKey().getEncoded()));
     contextHeaders = new ContextHeaders(settings.timeout());
     routes = new RouteTable(settings.routes(), metrics::createRoute);
     // Each loop takes the upstreams in turn as the home of a request.

@@ -2,11 +2,14 @@ package dev.marisol.proxy;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.ClientRanker;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ public record ProxySettings(
     @Nullable Tls tls,
     Upstreams upstreams,
     Routes routes,
+    Clients clients,
     Duration timeout,
     double healthyTimeoutShare,
     Duration idleTimeout,
@@ -80,6 +84,24 @@ public record ProxySettings(
     public static Routes ofCritical(List<RoutePattern> critical) {
       return new Routes(DEFAULT_EXEMPT, critical, List.of(), List.of(), List.of());
     }
+  }
+
+  /**
+   * How clients are told apart, and what follows from that.
+   *
+   * @param hasFairness whether the heaviest clients are shed first
+   * @param burstCount the recent requests up to which a client is light
+   * @param ticketKey the secret of the waiting room, or null for no waiting room
+   */
+  public record Clients(
+      ClientIdentity identity, boolean hasFairness, int burstCount, @Nullable SecretKey ticketKey) {
+    /** Fairness between addresses, and no waiting room. */
+    public static final Clients DEFAULT =
+        new Clients(
+            ClientIdentity.ADDRESS,
+            /* hasFairness= */ true,
+            ClientRanker.DEFAULT_BURST_COUNT,
+            /* ticketKey= */ null);
   }
 
   /** Returns one event loop for each two processors, and at most 8, since they share one gate. */

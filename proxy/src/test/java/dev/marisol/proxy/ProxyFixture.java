@@ -54,6 +54,7 @@ final class ProxyFixture implements AfterEachCallback {
     List<RoutePattern> coalesced = List.of();
     Duration timeout = Duration.ofSeconds(30);
     Duration idleTimeout = ProxySettings.DEFAULT_IDLE_TIMEOUT;
+    ProxySettings.Clients clients = ProxySettings.Clients.DEFAULT;
     int eventLoopCount = 1;
   }
 
@@ -147,6 +148,7 @@ final class ProxyFixture implements AfterEachCallback {
                     List.of(),
                     options.longPoll,
                     options.coalesced),
+                options.clients,
                 options.timeout,
                 ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
                 options.idleTimeout,

@@ -19,6 +19,8 @@ import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.KeyValueCacheStore;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.ClientRanker;
 import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
@@ -161,7 +163,8 @@ class InterceptorsTest {
             .intercept(new ValidatingInterceptor())
             .intercept(
                 new AdmissionInterceptor(
-                    serverGate, new ContextHeaders(Duration.ofMinutes(5), true)))
+                        serverGate, new ContextHeaders(Duration.ofMinutes(5), true))
+                    .withFairness(new ClientRanker(), new ClientIdentity("user", null)))
             .build()
             .start();
     address = server.getListenSockets().get(0);
@@ -191,6 +194,21 @@ class InterceptorsTest {
     assertThat(context.priority()).isEqualTo(Priority.CRITICAL);
     assertThat(context.isRetry()).isTrue();
     assertThat(budget.getCredit()).isEqualTo(1);
+  }
+
+  @Test
+  void demotesHeavyClient() throws Exception {
+    sendWithHeader("user", "person");
+    for (int index = 0; index < 2 * ClientRanker.DEFAULT_BURST_COUNT; index++) {
+      sendWithHeader("user", "bot");
+    }
+    seenContexts.clear();
+
+    sendWithHeader("user", "bot");
+    sendWithHeader("user", "person");
+
+    assertThat(seenContexts.take().priority().isDemoted()).isTrue();
+    assertThat(seenContexts.take().priority().isDemoted()).isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionRequest;
@@ -12,6 +13,10 @@ import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.fairness.ClientGate;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.TicketHeaders;
+import dev.marisol.controls.fairness.WaitingRoom;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -62,6 +67,7 @@ public final class AdmissionFilter extends HttpFilter {
   private final transient Function<HttpServletRequest, Priority> classifier;
   private final transient Function<HttpServletRequest, String> partitioner;
   private final transient ShedResponder shedResponder;
+  private final transient ClientPolicy clients;
 
   /** Creates a filter that gives every request {@link Priority#NORMAL}. */
   public AdmissionFilter(WorkerGate gate, ContextHeaders headers) {
@@ -84,7 +90,8 @@ public final class AdmissionFilter extends HttpFilter {
         headers,
         classifier,
         request -> AdmissionRequest.DEFAULT_PARTITION,
-        ShedResponder.DEFAULT);
+        ShedResponder.DEFAULT,
+        ClientPolicy.NONE);
   }
 
   private AdmissionFilter(
@@ -93,7 +100,9 @@ public final class AdmissionFilter extends HttpFilter {
       ContextHeaders headers,
       Function<HttpServletRequest, Priority> classifier,
       Function<HttpServletRequest, String> partitioner,
-      ShedResponder shedResponder) {
+      ShedResponder shedResponder,
+      ClientPolicy clients) {
+    this.clients = clients;
     this.gateSelector = gateSelector;
     this.isLongPoll = isLongPoll;
     this.headers = headers;
@@ -105,7 +114,7 @@ public final class AdmissionFilter extends HttpFilter {
   /** Returns a copy that queues each request in the partition that {@code newPartitioner} names. */
   public AdmissionFilter withPartitioner(Function<HttpServletRequest, String> newPartitioner) {
     return new AdmissionFilter(
-        gateSelector, isLongPoll, headers, classifier, newPartitioner, shedResponder);
+        gateSelector, isLongPoll, headers, classifier, newPartitioner, shedResponder, clients);
   }
 
   /**
@@ -114,7 +123,7 @@ public final class AdmissionFilter extends HttpFilter {
    */
   public AdmissionFilter withGateSelector(Function<HttpServletRequest, WorkerGate> newSelector) {
     return new AdmissionFilter(
-        newSelector, isLongPoll, headers, classifier, partitioner, shedResponder);
+        newSelector, isLongPoll, headers, classifier, partitioner, shedResponder, clients);
   }
 
   /**
@@ -124,13 +133,29 @@ public final class AdmissionFilter extends HttpFilter {
    */
   public AdmissionFilter withLongPolls(Predicate<HttpServletRequest> newIsLongPoll) {
     return new AdmissionFilter(
-        gateSelector, newIsLongPoll, headers, classifier, partitioner, shedResponder);
+        gateSelector, newIsLongPoll, headers, classifier, partitioner, shedResponder, clients);
   }
 
   /** Returns a copy that answers sheds with {@code newResponder}. */
   public AdmissionFilter withShedResponder(ShedResponder newResponder) {
     return new AdmissionFilter(
-        gateSelector, isLongPoll, headers, classifier, partitioner, newResponder);
+        gateSelector, isLongPoll, headers, classifier, partitioner, newResponder, clients);
+  }
+
+  /**
+   * Returns a copy that passes each request through {@code clientGate} first, so that heavy clients
+   * are shed first, or new ones wait. Behind a load balancer, the container must resolve a client's
+   * address, as Tomcat's {@code RemoteIpValve} does.
+   */
+  public AdmissionFilter withClients(ClientGate clientGate, ClientIdentity identity) {
+    return new AdmissionFilter(
+        gateSelector,
+        isLongPoll,
+        headers,
+        classifier,
+        partitioner,
+        shedResponder,
+        new ClientPolicy(clientGate, identity));
   }
 
   @Override
@@ -157,24 +182,52 @@ public final class AdmissionFilter extends HttpFilter {
           response, HttpServletResponse.SC_BAD_REQUEST, "malformed_header", e.getMessage());
       return;
     }
+    WorkerGate gate = gateSelector.apply(request);
+    boolean isPoll = isLongPoll != null && isLongPoll.test(request);
+    // A forward or include is part of a request whose client has been admitted.
+    boolean appliesClients =
+        !isPoll
+            && gate.getMode() == Mode.ENFORCE
+            && request.getDispatcherType() == DispatcherType.REQUEST;
+    ClientGate.Decision client =
+        (appliesClients ? clients : ClientPolicy.NONE).admitRequest(request, context.priority());
+    if (trySendWait(request, response, client.getWait())) {
+      return;
+    }
     AdmissionRequest admission =
-        ServerQueueTimer.createRequest(context, partitioner.apply(request));
+        ServerQueueTimer.createRequest(
+            context.withPriority(client.getPriority()), partitioner.apply(request));
     context = admission.context();
-    if (isLongPoll != null && isLongPoll.test(request)) {
+    if (isPoll) {
       context = context.withDeadline(context.deadline().withExpiry(Deadline.NEVER));
       admission = new AdmissionRequest(context.withPriority(Priority.EXEMPT));
     }
-    WorkerGate gate = gateSelector.apply(request);
     Permit permit = acquirePermit(gate, admission);
     ShedReason reason = permit.getShedReason();
     if (reason == null) {
+      String ticket = client.findAdmissionTicket();
+      if (ticket != null) {
+        TicketHeaders.writeTicket(ticket, response::addHeader);
+      }
       runAdmitted(request, response, chain, gate, new Admission(context, permit));
+      if (response.getStatus() < HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
+        client.recordAnswer(context.deadline());
+      }
     } else if (request.getDispatcherType() == DispatcherType.INCLUDE) {
       // An include cannot set the status, so the shed would become part of a successful page.
       throw new ShedException(reason);
-    } else {
+    } else if (!trySendWait(request, response, client.recordShed(context.deadline()))) {
       shedResponder.sendResponse(request, response, reason);
     }
+  }
+
+  private boolean trySendWait(
+      HttpServletRequest request, HttpServletResponse response, WaitingRoom.@Nullable Wait wait)
+      throws IOException {
+    if (wait != null) {
+      shedResponder.sendWait(request, response, wait);
+    }
+    return wait != null;
   }
 
   private void runAdmitted(

@@ -2,6 +2,8 @@ package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.fairness.TicketHeaders;
+import dev.marisol.controls.fairness.WaitingRoom;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -23,6 +25,16 @@ public interface ShedResponder {
   /** Writes {@code response}, which is not committed. */
   void sendResponse(HttpServletRequest request, HttpServletResponse response, ShedReason reason)
       throws IOException;
+
+  /** Sends 429 with a ticket, to a client that a {@link WaitingRoom} has not admitted. */
+  default void sendWait(
+      HttpServletRequest request, HttpServletResponse response, WaitingRoom.Wait wait)
+      throws IOException {
+    response.setStatus(429);
+    byte[] body =
+        TicketHeaders.writeWait(wait, request.getMethod(), request::getHeader, response::addHeader);
+    response.getOutputStream().write(body);
+  }
 
   /**
    * Replaces what a handler has written with the shed response, and returns true. Returns false if

@@ -32,7 +32,7 @@ import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMappi
 @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
 @ConditionalOnClass(DispatcherServlet.class)
 @ConditionalOnProperty(prefix = AdmissionProperties.PREFIX, name = "enabled", matchIfMissing = true)
-@EnableConfigurationProperties(AdmissionProperties.class)
+@EnableConfigurationProperties({AdmissionProperties.class, ClientProperties.class})
 public final class AdmissionAutoConfiguration {
   private static final String GATE_BEAN = "httpWorkerGate";
 
@@ -87,6 +87,10 @@ public final class AdmissionAutoConfiguration {
             .withShedResponder(new CorsShedResponder(responder, beans));
     if (!properties.longPolls().isEmpty()) {
       filter = filter.withLongPolls(RouteTable.createLongPolls(properties)::findConfiguredValue);
+    }
+    ClientProperties clients = beans.getBean(ClientProperties.class);
+    if (clients.fairness() || clients.waitingRoomKey() != null) {
+      filter = filter.withClients(clients.createGate(), clients.createIdentity());
     }
     FilterRegistrationBean<AdmissionFilter> registration = new FilterRegistrationBean<>(filter);
     registration.setOrder(FILTER_ORDER);

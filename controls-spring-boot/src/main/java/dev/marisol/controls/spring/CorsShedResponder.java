@@ -1,6 +1,7 @@
 package dev.marisol.controls.spring;
 
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.fairness.WaitingRoom;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
@@ -92,6 +93,18 @@ final class CorsShedResponder implements ShedResponder {
     // A policy that forbids the origin has sent its 403.
     if (!response.isCommitted()) {
       delegate.sendResponse(request, response, reason);
+    }
+  }
+
+  @Override
+  public void sendWait(
+      HttpServletRequest request, HttpServletResponse response, WaitingRoom.Wait wait)
+      throws IOException {
+    if (CorsUtils.isCorsRequest(request)) {
+      applyPolicies(request, response);
+    }
+    if (!response.isCommitted()) {
+      delegate.sendWait(request, response, wait);
     }
   }
 

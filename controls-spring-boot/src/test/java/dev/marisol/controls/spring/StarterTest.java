@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
@@ -401,6 +402,32 @@ class StarterTest {
   void invalidPropertyFailsTheStart(String property, String expectedMessage) {
     assertThatThrownBy(() -> startApplication("marisol.admission." + property))
         .hasStackTraceContaining(expectedMessage);
+  }
+
+  @Test
+  void demotesHeavyClientAndQueuesShedOne() throws Exception {
+    // The test's requests differ only in this header, so it stands for an identity.
+    WorkerGate gate =
+        startApplication(
+            "marisol.clients.fairness=true",
+            "marisol.clients.header=Request-Timeout-Ms",
+            "marisol.clients.burst=2",
+            "marisol.clients.waiting-room-key=the secret of this test",
+            "marisol.admission.limit.min=1",
+            "marisol.admission.limit.max=1",
+            "marisol.admission.max-waiting-count=1");
+    sendRequest("/priority/light", 30_000).get();
+    sendRequest("/priority/heavy", 30_001).get();
+    sendRequest("/priority/heavy", 30_001).get();
+    assertThat(sendRequest("/priority/heavy", 30_001).get().body()).isEqualTo("-1");
+
+    try (Permit unused = gate.acquire(RequestContext.DEFAULT)) {
+      HttpResponse<String> response = sendRequest("/priority/new", 600).get();
+
+      assertThat(response.statusCode()).isEqualTo(429);
+      assertThat(response.body())
+          .contains(response.headers().firstValue("Queue-Ticket").orElseThrow());
+    }
   }
 
   private WorkerGate startApplication(String... properties) {

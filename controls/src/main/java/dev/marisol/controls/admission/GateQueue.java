@@ -238,7 +238,7 @@ final class GateQueue {
 
   private boolean mayWaitUntilDeadline(GatePermit permit, long nowNanos) {
     return permit.route.budget.getOverloadNanos(nowNanos) < settings.longQueueNanos()
-        && permit.rank != Priority.BACKGROUND.level();
+        && permit.rank > Priority.BACKGROUND.level();
   }
 
   private Permit recordShed(ShedReason reason) {
@@ -569,7 +569,7 @@ final class GateQueue {
 
   /** Returns whether {@code permit} may take one slot before {@code other}, whatever its rank. */
   private static boolean isCheapBeside(GatePermit permit, RouteQueue other, long nowNanos) {
-    return permit.rank != Priority.BACKGROUND.level()
+    return permit.rank > Priority.BACKGROUND.level()
         && permit.route.load.runningCount == 0
         && RouteGroup.CHEAP_RATIO * permit.route.getRecentLatencyNanos(nowNanos)
             <= Math.max(other.latencyNanos, (double) other.load.getStallNanos(nowNanos));

@@ -51,9 +51,8 @@ final class WaitBudget {
     if (waitNanos <= budgetNanos) {
       return true;
     }
-    // Background requests are shed at any backlog, and one caller's short timeout is no overload.
-    if (!priority.equals(Priority.BACKGROUND)
-        && waitNanos > delayLimit.promptShedTime().toNanos()) {
+    // Best-effort requests are shed at any backlog, and one caller's short timeout is no overload.
+    if (!priority.isBestEffort() && waitNanos > delayLimit.promptShedTime().toNanos()) {
       recordShed(nowNanos);
     }
     return false;

@@ -25,6 +25,10 @@ final class AdmissionRate {
   private static final double RATE_SECONDS = 1;
   private static final double CAPACITY_SECONDS = 10;
   private static final double HISTORY_SECONDS = 10;
+  private static final double BASELINE_SECONDS = 60;
+
+  /** A queue this long is saturated. A server may allow a much longer one before it sheds. */
+  private static final double MAX_DELAY_SECONDS = 0.04;
 
   /**
    * The most by which the answers per client change in a second, as a share. They lag behind a
@@ -49,6 +53,9 @@ final class AdmissionRate {
 
   private int answerCount;
   private int shedCount;
+  private double latencySumSeconds;
+  private double baselineSeconds = Double.NaN;
+  private double delaySeconds;
   private double answerRate;
   private double shedRate;
   private double recentAnswers;
@@ -59,8 +66,9 @@ final class AdmissionRate {
   private double measuredSeconds;
   private boolean wasSaturated;
 
-  void recordAnswer() {
+  void recordAnswer(double latencySeconds) {
     answerCount++;
+    latencySumSeconds += latencySeconds;
   }
 
   void recordShed() {
@@ -72,10 +80,12 @@ final class AdmissionRate {
     double weight = 1 - StrictMath.exp(-seconds / RATE_SECONDS);
     answerRate += weight * (answerCount / seconds - answerRate);
     shedRate += weight * (shedCount / seconds - shedRate);
+    updateDelay(seconds);
     updateCost(seconds, admissionCount);
     updateCapacity(seconds);
     answerCount = 0;
     shedCount = 0;
+    latencySumSeconds = 0;
   }
 
   /** Returns the clients per second that fill the capacity, or infinity without an overload. */
@@ -85,11 +95,25 @@ final class AdmissionRate {
 
   /** Returns the clients per second to admit now, or infinity without an overload. */
   double getCurrentRate() {
-    return getSteadyRate() * Math.max(0, 1 - shedRate / capacity / DRAIN_SECONDS);
+    return getSteadyRate() * Math.max(0, 1 - (shedRate / capacity + delaySeconds) / DRAIN_SECONDS);
   }
 
   void forgetCapacity() {
     capacity = Double.POSITIVE_INFINITY;
+  }
+
+  private void updateDelay(double seconds) {
+    if (answerCount == 0) {
+      delaySeconds *= StrictMath.exp(-seconds / RATE_SECONDS);
+      return;
+    }
+    double latencySeconds = latencySumSeconds / answerCount;
+    double previousSeconds = Double.isNaN(baselineSeconds) ? latencySeconds : baselineSeconds;
+    delaySeconds = Math.max(0, latencySeconds - previousSeconds);
+    double timeConstant = delaySeconds > 0 ? BASELINE_SECONDS : RATE_SECONDS;
+    baselineSeconds =
+        latencySeconds
+            + (previousSeconds - latencySeconds) * StrictMath.exp(-seconds / timeConstant);
   }
 
   private void updateCost(double seconds, int admissionCount) {
@@ -108,6 +132,9 @@ final class AdmissionRate {
   private void updateCapacity(double seconds) {
     boolean isSaturated =
         shedCount > MIN_SHED_SHARE * answerCount && shedRate > MIN_SHED_SHARE * answerRate;
+    // Only sheds begin an overload, since a slow link or a pause delays answers too.
+    isSaturated |=
+        Double.isFinite(capacity) && delaySeconds > Math.max(MAX_DELAY_SECONDS, baselineSeconds);
     double periodRate = Math.max(1, answerCount / seconds);
     if (wasSaturated) {
       // The period's own sheds do not select it, since they come with more than the usual arrivals.

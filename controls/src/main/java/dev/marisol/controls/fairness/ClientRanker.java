@@ -40,6 +40,12 @@ public final class ClientRanker {
   /** An overload has ended once nothing has been shed for this long. */
   private static final long OVERLOAD_NANOS = SECONDS.toNanos(2);
 
+  /** Nothing is ranked once all requests of this period have come from one client. */
+  private static final long SHARED_NANOS = SECONDS.toNanos(10);
+
+  /** A heavy client's critical requests are demoted by this many levels less than its others. */
+  private static final int CRITICAL_LEVEL_COUNT = 2;
+
   /** The lightest clients that count sent at least this share of the last window's requests. */
   private static final double MIN_LIGHTEST_SHARE = 1.0 / 1024;
 
@@ -66,6 +72,10 @@ public final class ClientRanker {
 
   /** The requests of this window, by {@link #getWeightClass}. */
   private final int[] requestCounts = new int[Short.SIZE + 1];
+
+  private boolean hasLastClient;
+  private long lastClientId;
+  private long sharedEndNanos;
 
   private volatile long windowEndNanos;
   private volatile long overloadEndNanos;
@@ -95,6 +105,7 @@ public final class ClientRanker {
     this.wallClock = wallClock;
     overloadEndNanos = clock.nanoTime();
     windowEndNanos = overloadEndNanos;
+    sharedEndNanos = overloadEndNanos;
   }
 
   /**
@@ -113,6 +124,11 @@ public final class ClientRanker {
     }
     int count = clientId == ClientIds.ANONYMOUS ? 0 : table.addCount(clientId, 1, nowNanos);
     requestCounts[getWeightClass(count)]++;
+    if (clientId != lastClientId || !hasLastClient) {
+      sharedEndNanos = hasLastClient ? nowNanos + SHARED_NANOS : nowNanos;
+      lastClientId = clientId;
+      hasLastClient = true;
+    }
     return selectPriority(clientId, count, priority, nowNanos);
   }
 
@@ -131,11 +147,14 @@ public final class ClientRanker {
     boolean isHeavy =
         clientId != ClientIds.ANONYMOUS
             && table.addCount(clientId, SHED_COUNT, nowNanos) > burstCount;
-    heavyShedShare += ((isHeavy ? 1 : 0) - heavyShedShare) / SHED_SMOOTHING_COUNT;
+    double previousShare = heavyShedShare;
+    heavyShedShare = previousShare + ((isHeavy ? 1 : 0) - previousShare) / SHED_SMOOTHING_COUNT;
   }
 
   private Priority selectPriority(long clientId, int count, Priority priority, long nowNanos) {
-    if (clientId == ClientIds.ANONYMOUS || priority.isBestEffort()) {
+    if (clientId == ClientIds.ANONYMOUS
+        || priority.isBestEffort()
+        || nowNanos - sharedEndNanos >= 0) {
       return priority;
     }
     if (count <= burstCount) {
@@ -150,8 +169,14 @@ public final class ClientRanker {
       return Priority.ofDemotion(1);
     }
     return Math.max(heavyRequestShare, heavyShedShare) >= MIN_HEAVY_SHARE
-        ? Priority.ofDemotion(Math.min(1 + excess, Priority.MAX_DEMOTION))
+        ? computeDemotion(excess, priority)
         : rankLightClient(clientId, count, priority);
+  }
+
+  private static Priority computeDemotion(int excess, Priority priority) {
+    int demotion = Math.min(1 + excess, Priority.MAX_DEMOTION);
+    return Priority.ofDemotion(
+        priority.isCritical() ? Math.max(2, demotion - CRITICAL_LEVEL_COUNT) : demotion);
   }
 
   private Priority rankLightClient(long clientId, int count, Priority priority) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import java.time.Duration;
@@ -24,14 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An admitted client passes until it has been idle for 10 minutes. If one of its requests is
  * shed all the same, it gets a ticket that passes everywhere, so that its journey still finishes.
  *
- * <p>Call {@link #findWait} for each request. If that admits it, report its reply to {@link
- * #recordAnswer} or {@link #recordShed}. It takes 2.3 MiB. Thread-safe. See
+ * <p>{@link ClientGate} shows how to use it. It takes 2.3 MiB. Thread-safe. See
  * journal/waiting-room.md.
  */
 public final class WaitingRoom {
-  /** The request and response header that holds a ticket. */
-  public static final String TICKET_HEADER = "Queue-Ticket";
-
   /** The length of the shortest key. */
   public static final int MIN_KEY_BYTES = TicketSigner.MIN_KEY_BYTES;
 
@@ -56,6 +53,8 @@ public final class WaitingRoom {
   private static final long MIN_RETRY_MILLIS = 1000;
   private static final long MAX_RETRY_SECONDS = 16;
   private static final long MAX_ESTIMATE_MILLIS = HOURS.toMillis(24);
+
+  private static final int TIMEOUT_SMOOTHING_COUNT = 16;
 
   /** The arrival time in the ticket of an admitted client. */
   private static final long ADMITTED_MILLIS = 0;
@@ -83,6 +82,9 @@ public final class WaitingRoom {
 
   /** Clients per second, or infinity without an overload. */
   private double admissionRate = Double.POSITIVE_INFINITY;
+
+  /** The mean timeout of the answered requests. */
+  private double usualTimeoutSeconds;
 
   private double tokenCount;
   private long minAgeMillis;
@@ -123,7 +125,7 @@ public final class WaitingRoom {
    * @param ticketText a forged or expired ticket, or that of another client, counts as none
    * @param priority the ticket of a demoted client delays nobody, however often it is presented
    */
-  public synchronized @Nullable Wait findWait(
+  synchronized @Nullable Wait findWait(
       long clientId, @Nullable CharSequence ticketText, Priority priority) {
     long nowNanos = advanceTime();
     if (admittedClients.getIdleNanos(clientId, nowNanos) > MILLISECONDS.toNanos(SESSION_MILLIS)) {
@@ -149,10 +151,22 @@ public final class WaitingRoom {
     return advanceTime() - lastDeferralNanos < MILLISECONDS.toNanos(2 * MIN_RETRY_MILLIS);
   }
 
+  /**
+   * Returns a ticket that passes everywhere, if the client's last request admitted it in an
+   * overload.
+   */
+  synchronized @Nullable String findAdmissionTicket(long clientId) {
+    return isOverloaded() && admittedClients.getCount(clientId, clock.nanoTime()) == 1
+        ? signer.formatTicket(createAdmissionTicket(), clientId)
+        : null;
+  }
+
   /** Reports that an admitted request was answered. */
-  public synchronized void recordAnswer(Priority priority) {
+  synchronized void recordAnswer(Priority priority, Deadline deadline) {
     if (!priority.isBestEffort()) {
-      getRate(priority).recordAnswer();
+      getRate(priority).recordAnswer(toSeconds(deadline.getElapsedNanos()));
+      usualTimeoutSeconds +=
+          (getTimeoutSeconds(deadline) - usualTimeoutSeconds) / TIMEOUT_SMOOTHING_COUNT;
     }
   }
 
@@ -160,15 +174,19 @@ public final class WaitingRoom {
    * Reports that an admitted request was shed, and so was not executed. Returns the reply to send
    * in place of the shed, or null for a {@linkplain Priority#isBestEffort best-effort} request.
    */
-  public synchronized @Nullable Wait recordShed(long clientId, Priority priority) {
-    if (priority.isBestEffort()) {
+  synchronized @Nullable Wait recordShed(long clientId, Priority priority, Deadline deadline) {
+    // Any client could otherwise open the room, by sending timeouts that are too short to meet.
+    if (priority.isBestEffort() || getTimeoutSeconds(deadline) <= usualTimeoutSeconds / 2) {
       return null;
     }
     getRate(priority).recordShed();
     lastWaitNanos = clock.nanoTime();
-    long nowMillis = wallClock.millis();
-    return createWait(
-        clientId, new Ticket(ADMITTED_MILLIS, nowMillis, /* isCounted= */ true), nowMillis);
+    Ticket ticket = createAdmissionTicket();
+    return createWait(clientId, ticket, ticket.admissionMillis());
+  }
+
+  private Ticket createAdmissionTicket() {
+    return new Ticket(ADMITTED_MILLIS, wallClock.millis(), /* isCounted= */ true);
   }
 
   private @Nullable Wait findWaitOfArrival(long clientId) {
@@ -289,6 +307,11 @@ public final class WaitingRoom {
 
   private double getBucketSize() {
     return Math.max(MIN_BURST_COUNT, BURST_SECONDS * getSteadyRate());
+  }
+
+  /** Timeouts over 1 s count as that long, since a request may have none. */
+  private static double getTimeoutSeconds(Deadline deadline) {
+    return Math.min(1, toSeconds(deadline.getTimeoutNanos()));
   }
 
   private static double toSeconds(long nanos) {

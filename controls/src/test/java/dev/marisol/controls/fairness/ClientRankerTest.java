@@ -26,6 +26,7 @@ class ClientRankerTest {
 
   @Test
   void demotesHeavyClientOnlyMildlyUntilRequestIsShed() {
+    sendRequests(PERSON, 1);
     sendRequests(BOT, ClientRanker.DEFAULT_BURST_COUNT - 1);
     assertThat(ranker.rankRequest(BOT, Priority.CRITICAL)).isEqualTo(Priority.CRITICAL);
     assertThat(ranker.rankRequest(BOT, Priority.CRITICAL)).isEqualTo(Priority.ofDemotion(1));
@@ -56,8 +57,17 @@ class ClientRankerTest {
   void forgetsClientThatHasStopped() {
     sendRequests(BOT, 1000);
     clock.advance(Duration.ofSeconds(60));
+    sendRequests(PERSON, 1);
 
     assertThat(ranker.predictPriority(BOT, Priority.CRITICAL)).isEqualTo(Priority.CRITICAL);
+  }
+
+  @Test
+  void keepsEveryPriorityOfOnlyClient() {
+    for (int index = 0; index < 1000; index++) {
+      assertThat(ranker.rankRequest(OFFICE, Priority.NORMAL)).isEqualTo(Priority.NORMAL);
+      ranker.recordShed(OFFICE);
+    }
   }
 
   @Test
@@ -116,9 +126,13 @@ class ClientRankerTest {
   }
 
   @Test
-  void keepsExemptAndBackgroundPriorities() {
+  void keepsExemptAndBackgroundPrioritiesAndRanksCriticalRequestsHigher() {
+    sendRequests(PERSON, 1);
     sendRequests(BOT, 1000);
+    recordSheds(BOT, 100);
 
+    assertThat(ranker.rankRequest(BOT, Priority.CRITICAL).getDemotion())
+        .isBetween(2, ranker.rankRequest(BOT, Priority.NORMAL).getDemotion() - 1);
     assertThat(ranker.rankRequest(BOT, Priority.EXEMPT)).isEqualTo(Priority.EXEMPT);
     assertThat(ranker.rankRequest(BOT, Priority.BACKGROUND)).isEqualTo(Priority.BACKGROUND);
   }

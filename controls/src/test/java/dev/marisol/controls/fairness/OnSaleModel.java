@@ -1,5 +1,6 @@
 package dev.marisol.controls.fairness;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
 import java.time.Duration;
@@ -68,10 +69,11 @@ final class OnSaleModel {
       WaitingRoom room = rooms[gateway];
       boolean isBooking = stepIndex == shape.readCount;
       Priority priority = isBooking ? Priority.CRITICAL : Priority.NORMAL;
+      Deadline deadline = clock.createDeadline(Duration.ofSeconds(1));
       WaitingRoom.Wait wait = room.findWait(id, ticket, priority);
       double cost = isBooking ? 1 : shape.readCost;
       if (wait == null && cost > 0 && idleAtSeconds - getSeconds() > MAX_QUEUE_SECONDS) {
-        wait = room.recordShed(id, priority);
+        wait = room.recordShed(id, priority, deadline);
         wasShed |= stepIndex > 0;
       }
       if (wait != null) {
@@ -81,7 +83,13 @@ final class OnSaleModel {
       double serviceSeconds = cost / (1 + shape.readCount * shape.readCost) / capacity;
       idleAtSeconds =
           Math.max(idleAtSeconds, getSeconds()) + serviceSeconds * random.nextExponential();
-      schedule(cost > 0 ? idleAtSeconds - getSeconds() : 0, () -> finishStep(room, priority));
+      double latencySeconds = cost > 0 ? idleAtSeconds - getSeconds() : 0;
+      schedule(
+          latencySeconds,
+          () -> {
+            room.recordAnswer(priority, deadline);
+            finishStep();
+          });
     }
 
     private void waitAndRepeat(WaitingRoom.Wait wait) {
@@ -95,8 +103,7 @@ final class OnSaleModel {
       clock.schedule(wait.retryAfter().toNanos(), this::sendRequest);
     }
 
-    private void finishStep(WaitingRoom room, Priority priority) {
-      room.recordAnswer(priority);
+    private void finishStep() {
       if (stepIndex == 0) {
         admissionSeconds = getSeconds();
       }

@@ -5,6 +5,7 @@ import static dev.marisol.controls.fairness.OnSaleModel.SURGE_START_SECONDS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.fairness.OnSaleModel.Routing;
@@ -83,8 +84,10 @@ class WaitingRoomTest {
   @Test
   void admitsTicketOfShedClientOnlyForItsOwnerAndUntilItExpires() {
     WaitingRoom room = createRoom();
-    String ticket = requireNonNull(createRoom().recordShed(1, Priority.NORMAL)).ticket();
-    String unusedTicket = requireNonNull(createRoom().recordShed(3, Priority.NORMAL)).ticket();
+    String ticket =
+        requireNonNull(createRoom().recordShed(1, Priority.NORMAL, Deadline.NONE)).ticket();
+    String unusedTicket =
+        requireNonNull(createRoom().recordShed(3, Priority.NORMAL, Deadline.NONE)).ticket();
     overloadRoom(room);
 
     assertThat(room.findWait(2, ticket, Priority.NORMAL)).isNotNull();
@@ -93,6 +96,26 @@ class WaitingRoomTest {
     clock.advance(Duration.ofMinutes(11));
     overloadRoom(room);
     assertThat(room.findWait(3, unusedTicket, Priority.NORMAL)).isNotNull();
+  }
+
+  @Test
+  void givesClientThatItAdmitsInOverloadTicketForOtherServers() {
+    WaitingRoom room = createRoom();
+    WaitingRoom otherRoom = createRoom();
+    overloadRoom(room);
+    String ticket = requireNonNull(room.findWait(1, null, Priority.NORMAL)).ticket();
+    assertThat(room.findAdmissionTicket(1)).isNull();
+    for (int second = 0;
+        second < 15 && room.findWait(1, ticket, Priority.NORMAL) != null;
+        second++) {
+      clock.advance(Duration.ofSeconds(1));
+    }
+
+    String admissionTicket = room.findAdmissionTicket(1);
+    overloadRoom(otherRoom);
+
+    assertThat(otherRoom.findWait(1, ticket, Priority.NORMAL)).isNotNull();
+    assertThat(otherRoom.findWait(1, admissionTicket, Priority.NORMAL)).isNull();
   }
 
   @Test
@@ -107,10 +130,13 @@ class WaitingRoomTest {
   }
 
   @Test
-  void ignoresShedsOfDemotedClients() {
+  void ignoresShedsOfDemotedClientsAndOfShortTimeouts() {
     WaitingRoom room = createRoom();
     for (int clientId = 2; clientId < 1000; clientId++) {
-      assertThat(room.recordShed(1, Priority.ofDemotion(2))).isNull();
+      room.recordAnswer(Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(1)));
+      assertThat(room.recordShed(1, Priority.NORMAL, clock.createDeadline(Duration.ofMillis(5))))
+          .isNull();
+      assertThat(room.recordShed(1, Priority.ofDemotion(2), Deadline.NONE)).isNull();
       assertThat(room.findWait(clientId, null, Priority.NORMAL)).isNull();
       clock.advance(Duration.ofMillis(10));
     }
@@ -143,7 +169,7 @@ class WaitingRoomTest {
   private void overloadRoom(WaitingRoom room) {
     for (int index = 0; index < 100; index++) {
       room.findWait(99, null, Priority.NORMAL);
-      room.recordShed(99, Priority.NORMAL);
+      room.recordShed(99, Priority.NORMAL, Deadline.NONE);
       clock.advance(Duration.ofMillis(10));
     }
   }

@@ -1,7 +1,9 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.fairness.ClientGate;
 import dev.marisol.controls.fairness.ClientIds;
 import dev.marisol.controls.fairness.ClientRanker;
 import dev.marisol.controls.fairness.WaitingRoom;
@@ -32,6 +34,7 @@ final class ClientAdmission {
 
   private final @Nullable ClientRanker ranker;
   private final @Nullable WaitingRoom room;
+  private final ClientGate gate;
   private final Priority bookingPriority;
   private final Metrics metrics;
 
@@ -47,6 +50,7 @@ final class ClientAdmission {
             ? new WaitingRoom(
                 (KEY_PREFIX + secret).getBytes(StandardCharsets.UTF_8), loop, wallClock)
             : null;
+    gate = new ClientGate(ranker, room);
     bookingPriority = NodeAssembly.getBookingPriority(settings.controls());
     this.metrics = metrics;
   }
@@ -59,25 +63,24 @@ final class ClientAdmission {
       LoopAdmission.countShed(metrics, /* isGateway= */ true);
       responder.reply(Refusal.SHED);
     } else {
-      rankRequest(ClientIds.ANONYMOUS, Priority.NORMAL);
+      countRequest(ClientIds.ANONYMOUS);
       next.handle(message, context, responder);
     }
   }
 
   /**
-   * Returns true if a read is to be refused without being decoded. A client that may get a ticket
-   * is not, since a prebuilt refusal has none.
+   * Returns true if a read is to be refused without being decoded. That refusal has no ticket,
+   * which would cost about as much CPU as an answer.
    */
   boolean tryShedRead(LoopAdmission admission, long clientId, boolean isRetry) {
     Priority priority =
         ranker != null && admission.wasRecentlySaturated()
             ? ranker.predictPriority(clientId, Priority.NORMAL)
             : Priority.NORMAL;
-    if ((room != null && clientId != ClientIds.ANONYMOUS && !priority.isDemoted())
-        || !admission.tryShedRead(priority, isRetry)) {
+    if (!admission.tryShedRead(priority, isRetry)) {
       return false;
     }
-    rankRequest(clientId, Priority.NORMAL);
+    countRequest(clientId);
     if (ranker != null) {
       ranker.recordShed(clientId);
     }
@@ -86,41 +89,38 @@ final class ClientAdmission {
 
   private void handleClientRequest(
       ClientRequest request, RequestContext context, Responder responder, RequestHandler next) {
-    long clientId = request.clientId();
-    Priority priority =
-        rankRequest(
-            clientId,
+    ClientGate.Decision decision =
+        gate.admitRequest(
+            request.clientId(),
+            request.ticket(),
             request.request() instanceof RiderRequest.BookSeat ? bookingPriority : Priority.NORMAL);
-    WaitingRoom.Wait wait =
-        room == null ? null : room.findWait(clientId, request.ticket(), priority);
+    WaitingRoom.Wait wait = decision.getWait();
     if (wait == null) {
       next.handle(
           request.request(),
-          context.withPriority(priority),
-          reply -> responder.reply(recordReply(clientId, priority, reply)));
+          context.withPriority(decision.getPriority()),
+          reply -> responder.reply(recordReply(decision, context.deadline(), reply)));
     } else {
       LoopAdmission.countShed(metrics, /* isGateway= */ true);
       responder.reply(toQueued(wait));
     }
   }
 
-  private Priority rankRequest(long clientId, Priority priority) {
-    return ranker == null ? priority : ranker.rankRequest(clientId, priority);
+  private void countRequest(long clientId) {
+    if (ranker != null) {
+      ranker.rankRequest(clientId, Priority.NORMAL);
+    }
   }
 
   /** Returns the reply for the rider. */
-  private Message recordReply(long clientId, Priority priority, Message reply) {
+  private Message recordReply(ClientGate.Decision decision, Deadline deadline, Message reply) {
     Message plainReply = RoutedRefusal.removeRoute(reply);
     if (plainReply == Refusal.SHED || plainReply == Refusal.LOCAL_SHED) {
-      WaitingRoom.Wait wait = room == null ? null : room.recordShed(clientId, priority);
-      if (ranker != null) {
-        // A client that is asked to return is not counted for it.
-        ranker.recordShed(wait == null ? clientId : ClientIds.ANONYMOUS);
-      }
+      WaitingRoom.Wait wait = decision.recordShed(deadline);
       return wait == null ? reply : toQueued(wait);
     }
     if (room != null && !(plainReply instanceof Refusal)) {
-      room.recordAnswer(priority);
+      decision.recordAnswer(deadline);
     }
     return reply;
   }

@@ -42,7 +42,7 @@ final class ControlLists {
     if (scenario.service() != null && !sets.stream().allMatch(ServiceSpec::supportsControls)) {
       throw new ParameterException(
           command,
-          "a scenario with a service works only with run, sweep and validate, and its controls must be off or on");
+          "a scenario with a service works only with run, sweep and validate, and its controls must be off or on, optionally with waiting-room or without fairness");
     }
     if (sets.isEmpty() || sets.stream().distinct().count() < sets.size()) {
       throw new ParameterException(

@@ -122,6 +122,35 @@ final class ProxyCommand implements Callable<Integer> {
     List<String> coalesce;
 
     @Option(
+        names = "--client-header",
+        paramLabel = "NAME",
+        description = "The header that identifies a client. Default: its address.")
+    String clientHeader;
+
+    @Option(
+        names = "--client-cookie",
+        paramLabel = "NAME",
+        description = "The cookie that identifies a client without that header.")
+    String clientCookie;
+
+    @Option(
+        names = "--client-burst",
+        paramLabel = "N",
+        description =
+            "A client with more recent requests is heavy, and is shed first. Default: 32.")
+    String clientBurst;
+
+    @Option(names = "--no-fairness", description = "Sheds heavy clients no sooner than others.")
+    boolean noFairness;
+
+    @Option(
+        names = "--waiting-room-key",
+        paramLabel = "FILE",
+        description =
+            "Queues new clients in an overload, and signs their tickets with this secret.")
+    String waitingRoomKey;
+
+    @Option(
         names = "--mode",
         paramLabel = "MODE",
         description = "Of admission: enforce (default), observe-only or off.")

@@ -107,7 +107,7 @@ public record ServiceRequest(
             .findRedirectTarget(statusCode, requestUrl, headersByName.apply("location"))
             .orElse(null),
         rules.mayLogIn() && statusCode == HttpURLConnection.HTTP_UNAUTHORIZED,
-        statusCode == HttpURLConnection.HTTP_UNAVAILABLE ? findTicket(headersByName) : null);
+        headersByName.apply("queue-wait-ms").isEmpty() ? null : findTicket(headersByName));
   }
 
   private static @Nullable Queued findTicket(Function<String, List<String>> headersByName) {

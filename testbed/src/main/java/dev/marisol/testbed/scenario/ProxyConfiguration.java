@@ -1,9 +1,13 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.ClientRanker;
+import dev.marisol.controls.fairness.WaitingRoom;
 import dev.marisol.proxy.ProxySettings;
 import dev.marisol.proxy.RoutePattern;
 import dev.marisol.proxy.UpstreamAddress;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -19,6 +23,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -40,6 +46,11 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
           "exempt",
           "long_poll",
           "coalesce",
+          "client_header",
+          "client_cookie",
+          "client_burst",
+          "no_fairness",
+          "waiting_room_key",
           "mode",
           "metrics",
           "tls_certificate",
@@ -57,6 +68,7 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
   private static final int MAX_UPSTREAM_COUNT = 100;
   private static final int MAX_ROUTES_PER_KEY = 100;
   private static final int MAX_EVENT_LOOP_COUNT = 64;
+  private static final int MAX_KEY_BYTES = 4096;
   private static final int MAX_PORT = 65_535;
   private static final Pattern SOCKET_ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
 
@@ -136,6 +148,7 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
             readRoutes(root.get("background")),
             readRoutes(root.get("long_poll")),
             readRoutes(root.get("coalesce"))),
+        readClients(root, pathReader),
         readDuration(root.get("timeout"), Duration.ofMillis(1), ProxySettings.NO_TIMEOUT),
         healthyShare.isAbsent()
             ? ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE
@@ -171,6 +184,44 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
         caFile.isAbsent() ? null : pathReader.apply(caFile),
         !isInsecure,
         readFlag(root.get("rewrite_host")));
+  }
+
+  private static ProxySettings.Clients readClients(Field root, Function<Field, Path> pathReader) {
+    Field burst = root.get("client_burst");
+    Field keyFile = root.get("waiting_room_key");
+    return new ProxySettings.Clients(
+        new ClientIdentity(
+            readToken(root.get("client_header")), readToken(root.get("client_cookie"))),
+        !readFlag(root.get("no_fairness")),
+        burst.isAbsent()
+            ? ClientRanker.DEFAULT_BURST_COUNT
+            : burst.readInt(1, ClientRanker.MAX_BURST_COUNT),
+        keyFile.isAbsent() ? null : readKey(keyFile, pathReader.apply(keyFile)));
+  }
+
+  private static @Nullable String readToken(Field field) {
+    if (field.isAbsent()) {
+      return null;
+    }
+    String name = field.readText();
+    if (name.isEmpty() || HttpHeaderValidationUtil.validateToken(name) >= 0) {
+      throw field.createError("must be the name of a header or cookie, such as session_id");
+    }
+    return name;
+  }
+
+  private static SecretKey readKey(Field field, Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] key = input.readNBytes(MAX_KEY_BYTES + 1);
+      if (key.length < WaitingRoom.MIN_KEY_BYTES || key.length > MAX_KEY_BYTES) {
+        throw field.createError(
+            "must be a file of %d to %d secret bytes"
+                .formatted(WaitingRoom.MIN_KEY_BYTES, MAX_KEY_BYTES));
+      }
+      return new SecretKeySpec(key, "HmacSHA256");
+    } catch (IOException failure) {
+      throw field.createError("cannot be read: " + failure);
+    }
   }
 
   private static List<RoutePattern> readRoutes(Field field) {
@@ -210,7 +261,10 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
   private static Path readPath(Field field, Path directory) {
     Path file = field.isAbsent() ? directory : directory.resolve(field.readLine(Short.MAX_VALUE));
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-      throw field.createError("must be a readable PEM file");
+      throw field.createError(
+          field.path().equals("waiting_room_key")
+              ? "must be a readable file"
+              : "must be a readable PEM file");
     }
     return file;
   }

@@ -7,7 +7,9 @@ import dev.marisol.services.settings.Topology;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +48,11 @@ public record ServiceSpec(
 
   /** A run through the proxy. */
   public static final ControlSet CONTROLS_ON =
-      new ControlSet(ControlSet.ON.name(), CONTROLS.controls(), null);
+      new ControlSet(ControlSet.ON.name(), Set.of(Control.RETRY_BUDGET, Control.FAIRNESS), null);
+
+  /** The controls that a run through the proxy can add or remove. */
+  private static final Set<Control> SWITCHED_CONTROLS =
+      Set.of(Control.FAIRNESS, Control.WAITING_ROOM);
 
   private static final int HTTP_PORT = 80;
   private static final int HTTPS_PORT = 443;
@@ -83,14 +89,34 @@ public record ServiceSpec(
 
   /** Returns what {@code off} or {@code on} means for a service, and any other set unchanged. */
   public static ControlSet adaptControls(ControlSet controls) {
-    return controls.equals(ControlSet.OFF)
-        ? CONTROLS_OFF
-        : controls.equals(ControlSet.ON) ? CONTROLS_ON : controls;
+    if (!isVariantOf(controls, ControlSet.ON)) {
+      return controls.equals(ControlSet.OFF) ? CONTROLS_OFF : controls;
+    }
+    Set<Control> adapted = EnumSet.copyOf(CONTROLS.controls());
+    SWITCHED_CONTROLS.stream().filter(controls::has).forEach(adapted::add);
+    return new ControlSet(controls.name(), adapted, null);
+  }
+
+  /**
+   * Returns whether {@code controls}, which {@link #adaptControls} has returned, need the proxy.
+   */
+  public static boolean usesProxy(ControlSet controls) {
+    return isVariantOf(controls, CONTROLS_ON);
+  }
+
+  private static boolean isVariantOf(ControlSet controls, ControlSet base) {
+    return controls.name().startsWith(base.name())
+        && controls.peer() == null
+        && Arrays.stream(Control.values())
+            .allMatch(
+                control ->
+                    SWITCHED_CONTROLS.contains(control)
+                        || controls.has(control) == base.has(control));
   }
 
   /** Returns whether a service can run with {@code controls}. */
   public static boolean supportsControls(ControlSet controls) {
-    return List.of(CONTROLS, CONTROLS_OFF, CONTROLS_ON).contains(controls);
+    return List.of(CONTROLS, CONTROLS_OFF).contains(controls) || usesProxy(controls);
   }
 
   /** Returns the index in {@link #requests} of the first one that is named {@code name}. */

@@ -1,10 +1,15 @@
 package dev.marisol.testbed.service;
 
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.ClientIds;
+import dev.marisol.controls.fairness.ClientRanker;
+import dev.marisol.controls.fairness.WaitingRoom;
 import dev.marisol.proxy.ProxyServer;
 import dev.marisol.proxy.ProxySettings;
 import dev.marisol.proxy.RoutePattern;
 import dev.marisol.proxy.UpstreamAddress;
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
@@ -19,10 +24,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.crypto.spec.SecretKeySpec;
 import org.apache.commons.lang3.StringUtils;
 
 /**
@@ -31,11 +38,12 @@ import org.apache.commons.lang3.StringUtils;
  * With several hosts each has a proxy of its own, so that none listens beyond loopback.
  */
 public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Refuses a run whose service one proxy cannot serve. */
   public static void checkRun(Scenario scenario, ControlSet controls) {
-    if (controls.equals(ServiceSpec.CONTROLS_ON)) {
-      var unused = createSettings(scenario);
+    if (ServiceSpec.usesProxy(controls)) {
+      var unused = createSettings(scenario, controls);
     }
   }
 
@@ -43,11 +51,11 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
   public void run(
       Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
-    if (!controls.equals(ServiceSpec.CONTROLS_ON)) {
+    if (!ServiceSpec.usesProxy(controls)) {
       runner.run(scenario, controls, runDirectory, listener);
       return;
     }
-    ProxySettings settings = createSettings(scenario);
+    ProxySettings settings = createSettings(scenario, controls);
     listener.onPhase("starting marisol proxy " + formatOptions(settings));
     try (ProxyServer proxy = ProxyServer.start(settings)) {
       String url =
@@ -74,7 +82,7 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
     return document.resolve();
   }
 
-  static ProxySettings createSettings(Scenario scenario) {
+  static ProxySettings createSettings(Scenario scenario, ControlSet controls) {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     String prefix = getPathPrefix(service);
     long hostCount =
@@ -105,6 +113,7 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
                 .map(request -> createRoute(request, prefix))
                 .distinct()
                 .toList()),
+        createClients(scenario, controls),
         scenario.rider().calls().timeout(),
         ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
         ProxySettings.DEFAULT_IDLE_TIMEOUT,
@@ -113,6 +122,20 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
         /* trustsForwardedHeaders= */ true,
         /* metricsAddress= */ null,
         ProxySettings.getDefaultEventLoopCount());
+  }
+
+  /** All riders have one address, so only their {@code Client-Id} tells them apart. */
+  private static ProxySettings.Clients createClients(Scenario scenario, ControlSet controls) {
+    // A rider keeps its host's proxy, which listens on loopback, so no other needs the key.
+    byte[] key = new byte[WaitingRoom.MIN_KEY_BYTES];
+    RANDOM.nextBytes(key);
+    return new ProxySettings.Clients(
+        scenario.workload().populations().isEmpty()
+            ? ClientIdentity.ADDRESS
+            : new ClientIdentity(ClientIds.HEADER, null),
+        controls.has(Control.FAIRNESS),
+        ClientRanker.DEFAULT_BURST_COUNT,
+        controls.has(Control.WAITING_ROOM) ? new SecretKeySpec(key, "HmacSHA256") : null);
   }
 
   /** A segment with a placeholder matches any segment. */
@@ -138,10 +161,15 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
 
   private static String formatOptions(ProxySettings settings) {
     List<RoutePattern> critical = settings.routes().critical();
-    return "--upstream %s --timeout %s%s"
+    ProxySettings.Clients clients = settings.clients();
+    String header = clients.identity().headerName();
+    return "--upstream %s --timeout %s%s%s%s%s"
         .formatted(
             StringUtils.join(settings.upstreams().addresses(), ","),
             Durations.format(settings.timeout()),
-            critical.isEmpty() ? "" : " --critical '" + StringUtils.join(critical, ",") + "'");
+            critical.isEmpty() ? "" : " --critical '" + StringUtils.join(critical, ",") + "'",
+            header == null ? "" : " --client-header " + header,
+            clients.hasFairness() ? "" : " --no-fairness",
+            clients.ticketKey() == null ? "" : " --waiting-room-key FILE");
   }
 }

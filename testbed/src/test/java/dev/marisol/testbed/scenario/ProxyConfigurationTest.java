@@ -82,6 +82,9 @@ class ProxyConfigurationTest {
           metrics: 9090        | metrics must be a local HOST:PORT
           tls_key: proxy.yaml  | tls_certificate must be a readable PEM file, got no value
           upstream_ca: ca.pem  | upstream_ca needs an https upstream
+          client_header: "a b" | proxy.yaml:3: client_header must be the name of a header or cookie
+          client_burst: 0      | client_burst must be an integer from 1 to 4096
+          waiting_room_key: k  | waiting_room_key must be a readable file
           event_loops: 0       | event_loops must be an integer from 1 to 64
           """)
   void errorNamesTheLineAndTheKey(String line, String expectedMessage) {

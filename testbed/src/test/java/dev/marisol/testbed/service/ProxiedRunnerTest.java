@@ -31,7 +31,8 @@ class ProxiedRunnerTest {
 
   @Test
   void givesTheProxyTheRidersTimeoutAndTheCriticalRoutes() {
-    ProxySettings settings = ProxiedRunner.createSettings(DOCUMENT.resolve());
+    ProxySettings settings =
+        ProxiedRunner.createSettings(DOCUMENT.resolve(), ServiceSpec.CONTROLS_ON);
 
     assertThat(settings.timeout()).hasMillis(1500);
     assertThat(settings.routes().critical())
