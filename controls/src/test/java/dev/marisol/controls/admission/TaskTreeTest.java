@@ -25,6 +25,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks on real threads that submit further tasks, all inside one gate. */
 @Timeout(120)
+@Tag("slow")
 class TaskTreeTest {
   /** Below the gate's longest wait, which would end a deadlock. */
   private static final int TIMEOUT_SECONDS = 20;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.marisol.controls.ManualClock;
+import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowSimulation
 class AmplificationLimiterTest {
   private static final double RETRY_RATIO = 0.08;
   private static final Duration STEP = Duration.ofMillis(10);

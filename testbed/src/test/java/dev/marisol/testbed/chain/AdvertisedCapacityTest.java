@@ -8,6 +8,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+@SlowSimulation
 class AdvertisedCapacityTest {
   private static final String CHAIN =
       """
