@@ -93,21 +93,21 @@ public final class JvmCommand {
   /** Returns the command that starts a load generator whose collector does not pause. */
   public static List<String> buildGeneratorCommand(Class<?> mainClass, int loopCount) {
     return buildGeneratorCommand(
-        mainClass, loopCount, /* expectsLargeCollapse= */ false, /* journeyBytes= */ 0);
+        mainClass, loopCount, /* isHighRate= */ false, /* journeyBytes= */ 0);
   }
 
   /**
    * Returns the command that starts a load generator with {@code loopCount} event loops.
    *
-   * @param expectsLargeCollapse whether to accept short pauses, which add to recorded latencies, in
-   *     order to keep the schedule with many open requests
+   * @param isHighRate whether to accept short pauses, which add to recorded latencies, in
+   *     order to keep the schedule with many open requests or journeys
    * @param journeyBytes the memory of the riders who are between two requests
    */
   public static List<String> buildGeneratorCommand(
-      Class<?> mainClass, int loopCount, boolean expectsLargeCollapse, long journeyBytes) {
+      Class<?> mainClass, int loopCount, boolean isHighRate, long journeyBytes) {
     return buildGeneratorCommand(
         mainClass,
-        expectsLargeCollapse ? JvmProfile.COLLAPSING_GENERATOR : JvmProfile.LARGE_HEAP,
+        isHighRate ? JvmProfile.HIGH_RATE_GENERATOR : JvmProfile.LARGE_HEAP,
         loopCount,
         journeyBytes);
   }

@@ -57,13 +57,14 @@ enum JvmProfile {
       "-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2 -XX:+UseTransparentHugePages"),
 
   /**
-   * A generator that holds hundreds of thousands of open requests. ZGC would move them all at once,
-   * and put it up to a second behind its schedule. G1 moves each once, in pauses of about 10 ms.
-   * Its heap grows only when it is full, since G1 touches new pages within a pause, and would add
+   * A generator that may hold hundreds of thousands of open requests or journeys. ZGC would move them
+   * all at once, and put it up to a second behind its schedule. G1 moves them in pauses of about 10
+   * ms. Its heap grows only when it is full, since G1 touches new pages within a pause, and would add
    * hundreds of megabytes at a time. See journal/million-requests.md.
    */
-  COLLAPSING_GENERATOR(
+  HIGH_RATE_GENERATOR(
       "-XX:+UseG1GC -Xmn6m -XX:MaxTenuringThreshold=0 -XX:ParallelGCThreads=1"
+          + " -XX:MaxGCPauseMillis=10 -XX:G1MixedGCCountTarget=64"
           + " -XX:+UseTransparentHugePages -XX:MinHeapFreeRatio=0"
           + " -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"),
 

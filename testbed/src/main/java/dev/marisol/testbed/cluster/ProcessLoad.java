@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The load generators of this host as real processes. Confined to the group's event loop. */
 final class ProcessLoad implements LoadControl {
   /** Below this many requests/s, each generator has a lower rate, and so fewer open requests. */
-  private static final double MIN_LARGE_COLLAPSE_RATE = 100_000;
+  private static final double MIN_HIGH_RATE = 100_000;
 
   private final ProcessGroup group;
   private final Scenario scenario;
@@ -192,7 +192,7 @@ final class ProcessLoad implements LoadControl {
                 : JvmCommand.buildGeneratorCommand(
                     GeneratorMain.class,
                     partition.countLoops(scenario, controls),
-                    expectsLargeCollapse(controls),
+                    isHighRate(controls),
                     journeyBytes));
     generators.add(generator);
     generator.readEvents(
@@ -214,10 +214,9 @@ final class ProcessLoad implements LoadControl {
         onReady -> generator.sendLine(GeneratorProtocol.LAUNCH.encode(launch), onReady));
   }
 
-  private boolean expectsLargeCollapse(ControlSet controls) {
-    return controls.equals(ControlSet.OFF)
-        && !scenario.switchesControls(controls)
-        && scenario.workload().rateProfile().getMaxRate() >= MIN_LARGE_COLLAPSE_RATE;
+  private boolean isHighRate(ControlSet controls) {
+    return !scenario.switchesControls(controls)
+        && scenario.workload().rateProfile().getMaxRate() >= MIN_HIGH_RATE;
   }
 
   void sendCommand(GeneratorCommand command, Runnable onConfirmed) {

@@ -79,7 +79,9 @@ final class WarmUpPlan {
     }
     steps.add(createRisingStep(0.6));
     WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
-    steps.add(createRisingStep(1));
+    if (isHighRate) {
+      steps.add(createRisingStep(1));
+    }
     if (includesCollapse) {
       // Compiles the paths of a collapse, and grows the tables and heaps to its size.
       steps.add(
