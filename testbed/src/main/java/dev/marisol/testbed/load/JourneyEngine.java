@@ -25,9 +25,6 @@ final class JourneyEngine {
     void sendRequest(int population, Arrival request, Message message, RequestObserver observer);
   }
 
-  /** Overdue requests sent before the loop gets a turn to read replies. */
-  private static final int MAX_BATCH_SIZE = 256;
-
   private final EventLoop loop;
   private final List<PopulationDraws> populations;
   private final RiderSchedule schedule;
@@ -92,7 +89,7 @@ final class JourneyEngine {
     // No rider that is added during the batch sets a timer.
     wakeNanos = Long.MIN_VALUE;
     long nowNanos = Math.min(loop.nanoTime() - originNanos, endNanos - 1);
-    for (int batchSize = 0; batchSize < MAX_BATCH_SIZE; batchSize++) {
+    for (int batchSize = 0; batchSize < OpenLoopSender.MAX_BATCH_SIZE; batchSize++) {
       RiderState rider = schedule.pollDueRider(nowNanos);
       if (rider == null) {
         wakeNanos = Long.MAX_VALUE;

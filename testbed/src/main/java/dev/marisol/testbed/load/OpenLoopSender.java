@@ -18,7 +18,7 @@ final class OpenLoopSender {
    * Overdue arrivals sent before the loop gets a turn to read replies. That turn also sends every
    * retry that is due, so a small batch would leave the arrivals further and further behind them.
    */
-  private static final int MAX_BATCH_SIZE = 4096;
+  static final int MAX_BATCH_SIZE = 4096;
 
   /**
    * At the end, a longer backlog is dropped, since an overloaded host could need minutes for it.
