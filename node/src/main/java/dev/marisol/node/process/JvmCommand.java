@@ -99,8 +99,8 @@ public final class JvmCommand {
   /**
    * Returns the command that starts a load generator with {@code loopCount} event loops.
    *
-   * @param isHighRate whether to accept short pauses, which add to recorded latencies, in
-   *     order to keep the schedule with many open requests or journeys
+   * @param isHighRate whether to accept short pauses, which add to recorded latencies, in order to
+   *     keep the schedule with many open requests or journeys
    * @param journeyBytes the memory of the riders who are between two requests
    */
   public static List<String> buildGeneratorCommand(

@@ -57,10 +57,10 @@ enum JvmProfile {
       "-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2 -XX:+UseTransparentHugePages"),
 
   /**
-   * A generator that may hold hundreds of thousands of open requests or journeys. ZGC would move them
-   * all at once, and put it up to a second behind its schedule. G1 moves them in pauses of about 10
-   * ms. Its heap grows only when it is full, since G1 touches new pages within a pause, and would add
-   * hundreds of megabytes at a time. See journal/million-requests.md.
+   * A generator that may hold hundreds of thousands of open requests or journeys. ZGC would move
+   * them all at once, and put it up to a second behind its schedule. G1 moves them in pauses of
+   * about 10 ms. Its heap grows only when it is full, since G1 touches new pages within a pause,
+   * and would add hundreds of megabytes at a time. See journal/million-requests.md.
    */
   HIGH_RATE_GENERATOR(
       "-XX:+UseG1GC -Xmn6m -XX:MaxTenuringThreshold=0 -XX:ParallelGCThreads=1"

@@ -75,6 +75,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
           (int) Math.ceil(peakRate * countAttempts(scenario) / HTTP1_ATTEMPT_RATE_PER_GENERATOR));
     }
     peakRate += sumExtraRetryRates(scenario);
+    if (!controls.equals(ControlSet.ON)) {
+      peakRate += sumRefreshRates(scenario);
+    }
     int lightCount = Math.max(1, (int) Math.ceil(peakRate / LIGHT_RATE_PER_GENERATOR));
     if (scenario.switchesControls(controls)) {
       double nominalRate = scenario.workload().rateProfile().getMaxRate();
@@ -129,6 +132,22 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
                     * population.countRequestsPerStart()
                     * Math.max(0, population.rider().calls().retries() - USUAL_RETRY_COUNT)
                     / (USUAL_RETRY_COUNT + 1))
+        .sum();
+  }
+
+  /**
+   * Returns the requests/s that refreshes add at the start of a collapse. Riders who give up soon
+   * offset them, so each request counts for half of one refresh.
+   */
+  private static double sumRefreshRates(Scenario scenario) {
+    OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    return scenario.workload().populations().stream()
+        .filter(population -> population.refreshCount() > 0)
+        .mapToDouble(
+            population ->
+                load.selectStarts(population).getPeakRate()
+                    * population.countRequestsPerStart()
+                    / 2)
         .sum();
   }
 
