@@ -58,7 +58,9 @@ public record Priority(int level) {
 
   /** Returns whether this priority is from {@link #ofDemotion}. */
   public boolean isDemoted() {
-    return level < 0;
+    // C2 can merge a comparison of level with that of isCritical, and then return true for a
+    // critical priority (JDK-8376400). So this method and the next compare another value.
+    return getDemotion() != 0;
   }
 
   /**
@@ -66,7 +68,7 @@ public record Priority(int level) {
    * other work lacks capacity.
    */
   public boolean isBestEffort() {
-    return level <= 0;
+    return Math.max(0, level) == 0;
   }
 
   /** Returns whether this is {@link #CRITICAL} or {@link #EXEMPT}. */
