@@ -77,7 +77,9 @@ class IncidentGeneratorTest {
             FaultType.RELEASE,
             FaultType.COMMAND,
             FaultType.EXTERNAL,
-            FaultType.DRAIN);
+            FaultType.DRAIN,
+            FaultType.PACKET_LOSS,
+            FaultType.PACKET_LIMIT);
   }
 
   @ParameterizedTest
