@@ -1,0 +1,94 @@
+# Cells: a node's peers do not grow with the chain
+
+## Problem
+
+On 36 machines, 228 nodes answered 7% of 560,000 requests/s, while 57 nodes answered 98% of 800,000. Every generator talked to every gateway, every gateway
+to every booking node, and every booking node to every shard. Few messages shared a packet, and the hosts' tunnels filled. Four relays fed all other nodes, and one
+gateway surveyed them all.
+
+## Roofline
+
+A connection with steady traffic sends one packet each way per write interval, whatever it carries. With the [paced](write-pacing.md) interval of 3.5 ms, which the 2 ms polls round up to 4 ms, that is
+500 packets/s. So 0.3 packets per request at 1.65 million requests/s allow **990 busy connections in the whole chain**.
+
+| busy connections of 72/72/48/12 shards and 33 generators | all to all | cells of 6 | cells of 3 |
+|---|--:|--:|--:|
+| Generator to gateway | 2,376 | 264 | 168 |
+| Gateway to booking node | 5,184 | 432 | 216 |
+| Booking node to cache node | 96 | 96 | 96 |
+| Booking node to leader | 864 | 72 | 72 |
+| Leader to follower | 24 | 24 | 24 |
+| Packets per request, if all are busy | 2.6 | 0.27 | 0.17 |
+
+Batching alone would need an interval of 35 ms on each hop, which the 50 ms of `shed_latency` rule out. The first hop alone is over the budget.
+
+## Options
+
+Only the last was built. The table above and the arguments below rule the others out.
+
+| option | why not |
+|---|---|
+| Each gateway uses a subset of the booking nodes, preferably in its zone | It leaves the first hop. A key then has one home in each subset, so 12 subsets send 12 queries for one miss, and the near caches hold the same keys 12 times. The fan-out only moves to the cache tier |
+| A subset, and then a second hop to the key's home | The same first hop, and a further hop for each miss of the edge cache |
+| Generators own riders instead of keys | The checker compares the times of one key on one clock |
+| Each generator uses some gateways | Generators own keys, so this is routing by key, but hidden, and different for each generator count |
+| Lazy connections, and pings only with traffic | Every connection has traffic |
+| A sliding window of gateways for each key, like Finagle's aperture | Gateways would disagree on the substitute for a failed booking node, and a generator would need half as many connections again |
+| **Cells: riders pick a gateway by key, as a property of the topology** | |
+
+Routing by key is what a load balancer that hashes the URL does. A rider needs only its key and the published ranges, so riders still share no state.
+
+## Design
+
+| choice | why |
+|---|---|
+| A cell is the hash range of six or more booking nodes, and has six or more gateways | Two in each of three zones. With one zone lost, a rider's third gateway always works. Cells of three halve the gateways of a hot key |
+| Nodes keep their even ranges, and one on a boundary serves two cells | No count has to divide, and no node is idle or doubly loaded |
+| The boundaries follow the initial topology, not the membership | Scaling the booking tier would otherwise shift every gateway's keys, and empty the edge caches when the tier is busiest |
+| One hash picks the cell, the nodes and the shard (`contiguous`) | A booking node needs one or two shards. `aligned` would give 16 cache nodes on 5 shards loads of 3 to 4 |
+| An edge cache is divided by the cell count | It sees fewer keys, and its old size would be a gain of the routing. The hit ratio is 92.0% with 1, 4 and 12 cells |
+| Each cell has four relays, and a node follows only its cells' shards | An entry of another shard is served only for its own age, as without a feed |
+| The survey is a tree with four children | Sampling one cell would miss the busiest node |
+| A generator gets the keys of a group in one cell, draws the whole group, and drops the rest | The arrivals are the same for any cell and generator count. Exact sampling would need a table of all keys for each change of the mix |
+| A rider's fourth gateway, and its retry after a local shed, are in an adjacent cell | Any cell would connect everything to everything in an overload of all gateways |
+
+A chain with under 12 gateways or booking nodes is one cell. Its draws are unchanged: 120 stored incidents gave the same results to the request.
+
+## Results
+
+@RESULTS@
+
+### What faults cost
+
+Simulated, 24/24/12/4 shards at 11,250 requests/s, controls on, seed 1. Faults last 5 to 8 s. Lost requests:
+
+| fault | one cell | four cells |
+|---|--:|--:|
+| A zone is cut off; paused; killed | 11; 0; 0 | 9; 0; 0 |
+| A zone is paused, and riders are uncooperative | 26,445 | 26,627 |
+| Six consecutive gateways, a whole cell, are paused | 1,469 | 96 |
+| The same are restarted, or six booking nodes are paused or restarted | 0 | 0 |
+| Three consecutive cache nodes are restarted | 0 | **506** |
+| Every cache is flushed | 26,451 | 26,495 |
+| One key has 45% of the reads, with the booking tier or the gateways about 60% busy | 0 | 0 |
+| A drain in each tier; each tier grows or shrinks by a quarter or more | 0 | 0 |
+
+Three cache nodes are all of one shard's, which refills them alone. The 96 are all bookings. Each came as a marked fourth attempt, and I suppose that the cell's booking nodes had earned no retry credit; it was not traced.
+
+80 stored incidents with 12 gateways and 12 booking nodes lose 3,279 requests each with one cell, and 3,426 with two (95% interval of the change: -148 to +624). 400 seeds of random faults, drains and resizes on two cells kept
+the safety promises.
+
+## What failed
+
+- **The warm-up connected everything to everything.** The first real run of 228 nodes had 14,972 sockets. A rider was routed by its real key but sent a shadow key, which hashes to any cell. The shadow key now lies in the same cell.
+- **A hot key overloaded its cell.** With `gateway.capacity`, it lost 9,778 of 56,000 requests while the other cells had room. Only a shed for lack of CPU was marked `local`, so riders gave up. With several cells, a shed for lack of workers is now
+  marked too, and nothing is lost. The same mark with one cell raised the mean loss of 80 stored incidents from 5,324 to 5,598, nearly all of it in one, so one cell keeps the plain shed.
+- **A rolling deploy would have undone the cells.** A drain spread a node's keys over its whole tier, and the pings that this started never ended. Six neighbours now take the keys, and a node pings only within its current cells.
+- **Zones got 3, 2 and 1 of a cell's booking nodes,** since each avoids the zone of its cache node. The placement now looks ahead to the zones that the cell's later nodes must avoid.
+
+## Left
+
+- A key can use the gateways of three cells. More of a large chain's capacity for one key would need a reply that says that the key is hot.
+- A resize moves the fewest keys, so it cuts slices from every cell. After a tier shrinks, the nodes that call the former nodes' range have peers everywhere. Contiguous ranges would move about half of all keys.
+- Connections that a failover opened stay open, although silent.
+- The nodes of a cell are spread over all hosts. Three hosts per cell would keep a third of the packets off the network, but one host would be a third of a cell.
