@@ -19,6 +19,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,7 +88,9 @@ final class CapacityAdvertiser {
         Math.max(
             MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes() / topology.cells());
     this.clients = new RpcClient[topology.countSlots()];
-    this.surveyor = new LoadSurvey.Surveyor(ownIndex, clients, new int[topology.cells()]);
+    this.surveyor =
+        new LoadSurvey.Surveyor(
+            ownIndex, Arrays.asList(clients), IntArrayList.wrap(new int[topology.cells()]));
     this.bookingCounts = new double[topology.storeShards()];
     this.surveyedNanos = loop.nanoTime() - intervalNanos;
     Arrays.setAll(clients, nodeIndex -> new RpcClient(environment, nodeIndex));

@@ -16,6 +16,7 @@ import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.protocol.StatusMessage.SurveyCells;
 import dev.marisol.services.settings.Tier;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +50,7 @@ final class LoadSurvey {
    * @param clients indexed by node
    * @param failureCounts by cell, how often its delegate did not answer. It selects the next one
    */
-  record Surveyor(int nodeIndex, RpcClient[] clients, int[] failureCounts) {}
+  record Surveyor(int nodeIndex, List<RpcClient> clients, IntList failureCounts) {}
 
   private final KeyRouter router;
   private final Surveyor surveyor;
@@ -178,7 +179,7 @@ final class LoadSurvey {
     int cell = delegated.firstCell();
     List<Integer> gateways = List.copyOf(router.listCellNodes(Tier.GATEWAY, cell));
     int position =
-        Math.floorMod(gateways.size() / 2 + surveyor.failureCounts()[cell], gateways.size());
+        Math.floorMod(gateways.size() / 2 + surveyor.failureCounts().getInt(cell), gateways.size());
     long timeoutNanos = TIMEOUT_NANOS;
     for (int count = delegated.cellCount();
         count > 0;
@@ -194,7 +195,7 @@ final class LoadSurvey {
               && summary.bookingShares().size() == router.getTopology().storeShards()) {
             delegatedSummaries.add(summary);
           } else {
-            surveyor.failureCounts()[cell]++;
+            surveyor.failureCounts().set(cell, surveyor.failureCounts().getInt(cell) + 1);
           }
         });
   }
@@ -207,11 +208,14 @@ final class LoadSurvey {
           responder.reply(reply);
           endCall();
         };
-    surveyor.clients()[nodeIndex].call(
-        request,
-        RequestContext.DEFAULT,
-        timeoutNanos,
-        ReplyHandler.of(counted::reply, failure -> counted.reply(Refusal.UNAVAILABLE)));
+    surveyor
+        .clients()
+        .get(nodeIndex)
+        .call(
+            request,
+            RequestContext.DEFAULT,
+            timeoutNanos,
+            ReplyHandler.of(counted::reply, failure -> counted.reply(Refusal.UNAVAILABLE)));
   }
 
   private void endCall() {

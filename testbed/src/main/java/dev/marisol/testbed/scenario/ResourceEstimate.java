@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.services.settings.Tier;
 import java.util.List;
 import java.util.Locale;
 
@@ -13,6 +14,11 @@ import java.util.Locale;
 public record ResourceEstimate(double cores, long processMemoryBytes, long memoryBytes) {
   private static final long MEBIBYTE = 1 << 20;
   private static final double IDLE_CORES_PER_NODE = 0.005;
+
+  /** The other constants include the ticks, heartbeats and probes of the default's replicas. */
+  private static final int INCLUDED_REPLICA_COUNT = 15;
+
+  private static final double IDLE_CORES_PER_FURTHER_REPLICA = 0.04;
   private static final double WORK_SECONDS_PER_REQUEST = 115e-6;
 
   /**
@@ -111,6 +117,8 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
             + (1 - unbatchedShare) * BATCHED_BYTES_PER_REQUEST_RATE;
     double busyCores =
         nodeCount * IDLE_CORES_PER_NODE
+            + Math.max(0, scenario.topology().countNodes(Tier.STORE) - INCLUDED_REPLICA_COUNT)
+                * IDLE_CORES_PER_FURTHER_REPLICA
             + http1Rate * HTTP1_SECONDS_PER_REQUEST
             + stormRate * STORM_SECONDS_PER_REQUEST
             + readEquivalents * workSeconds

@@ -19,7 +19,7 @@
         gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 31.3s}
 
 - scenarios: [cache-flush, cache-restart, cold-cache, cold-start, leader-failover, machine-loss,
-              retry-storm, steady, store-slowdown, surge, thousand-nodes]
+              retry-storm, steady, store-slowdown, surge]
   set: {scale: 0.2, cache.ttl: 31.3s}
 
 - scenarios: [cache-flush]
