@@ -114,6 +114,11 @@ public final class ServingSize {
       }
       int oldCount = count.readInt(1, ScenarioReader.MAX_NODES);
       int minCount = tier == Tier.CACHE ? MIN_CACHE_NODE_COUNT : MIN_TIER_NODE_COUNT;
+      if (!root.get("topology").get("cells").isAbsent()
+          && (tier == Tier.GATEWAY || tier == Tier.BOOKING)) {
+        // Each cell needs a gateway and a booking node.
+        minCount = Math.max(minCount, full.topology().cells());
+      }
       long newCount = Math.max(Math.min(oldCount, minCount), Math.round(oldCount * factor));
       if (tier == Tier.STORE) {
         newCount =

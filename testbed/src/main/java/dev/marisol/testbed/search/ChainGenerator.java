@@ -108,6 +108,10 @@ final class ChainGenerator {
   }
 
   private void varyTopology(RandomStream random) {
+    if (base.topology().cells() > 1) {
+      // The drawn counts may be below the scenario's cell count.
+      setValue("topology.cells", 1);
+    }
     int cacheNodes = random.drawInteger(2, 20);
     setValue("topology.cache_nodes", cacheNodes);
     setValue("topology.gateways", random.drawInteger(2, 6));

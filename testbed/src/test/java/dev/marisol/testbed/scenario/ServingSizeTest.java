@@ -24,6 +24,16 @@ class ServingSizeTest {
     assertThat(ServingSize.reduceToFit(document, LARGE_MACHINE)).isEmpty();
   }
 
+  @Test
+  void keepsAGatewayAndABookingNodeForEachStatedCell() {
+    ScenarioDocument document = ScenarioDocument.parse("topology: {cells: 4}", "test");
+
+    Scenario reduced = ServingSize.reduceToFit(document, SMALL_MACHINE).orElseThrow().resolve();
+
+    assertThat(reduced.topology().gateways()).isEqualTo(4);
+    assertThat(reduced.topology().bookingNodes()).isEqualTo(4);
+  }
+
   /** Releases chose these layouts for the default chain on 2 to 8 cores. */
   @ParameterizedTest
   @CsvSource({"84, 1", "140, 2", "350, 2", "420, 2", "840, 3", "980, 4", "1400, 5"})
