@@ -145,7 +145,10 @@ public final class InteractiveCluster {
       LiveMembership membership)
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
-    boolean isEmptyChain = hosts == null && data.findLayout().isEmpty();
+    boolean isEmptyChain =
+        hosts == null
+            && data.findLayout().isEmpty()
+            && data.listNodesWithFiles(topology, layout.listLocalNodes()).isEmpty();
     OtherHosts otherHosts =
         hosts == null
             ? OtherHosts.NONE
