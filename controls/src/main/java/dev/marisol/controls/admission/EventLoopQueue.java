@@ -72,6 +72,7 @@ public final class EventLoopQueue {
   private static final double SLOTS_PER_TASK = 1.5;
 
   private static final int MIN_PACED_SLOT_COUNT = 32;
+
   private static final long OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
 
   /** The time constant of the drain rate, and the most that a pause counts as. */
@@ -103,7 +104,11 @@ public final class EventLoopQueue {
   /** With many sockets a refusal needs the system calls of an answer, so pacing saves little. */
   private long manySocketsEndNanos;
 
-  private long pacedSlotCount;
+  /** The requests that were served, queued or not, with a decay of {@link #RATE_WINDOW_NANOS}. */
+  private double servedCount;
+
+  private long servedNanos;
+  private int lastTaskCount;
   private long reservedCount;
   private long demotedReservedCount;
 
@@ -126,6 +131,7 @@ public final class EventLoopQueue {
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     overloadEndNanos = loop.readClock();
     manySocketsEndNanos = overloadEndNanos;
+    servedNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -153,9 +159,9 @@ public final class EventLoopQueue {
       beginDraining();
       reservedCount = 0;
       demotedReservedCount = 0;
-      maxSlotCount = pacedSlotCount;
-      slotCount = pacedSlotCount;
-      retrySlotCount = pacedSlotCount;
+      maxSlotCount = countPacedSlots();
+      slotCount = maxSlotCount;
+      retrySlotCount = maxSlotCount;
     }
     if (priority.isDemoted()) {
       // A loop that cannot even decode all that arrives has no room for such work.
@@ -168,6 +174,7 @@ public final class EventLoopQueue {
         priority.equals(Priority.NORMAL) ? slotCount : countSlots(priority);
     if (reservedCount < (isRetry ? retrySlotCount : firstAttemptSlotCount)) {
       reservedCount++;
+      servedCount += isSaturated() ? 0 : 1;
       return true;
     }
     hasRefusedSlot |= !isRetry;
@@ -279,12 +286,31 @@ public final class EventLoopQueue {
       hasRefusedSlot = false;
       overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
-    pacedSlotCount = Math.max(MIN_PACED_SLOT_COUNT, (long) (SLOTS_PER_TASK * taskCount));
-    maxSlotCount = isPaced() ? pacedSlotCount : Long.MAX_VALUE;
+    lastTaskCount = taskCount;
+    decayServedCount(nowNanos);
+    servedCount += taskCount;
+    maxSlotCount = isPaced() ? countPacedSlots() : Long.MAX_VALUE;
     sliceBacklogNanos = getBacklogNanos() + unreadNanos;
     sliceLength = otherTasks.size();
     slotCount = countSlots(RequestContext.DEFAULT);
     retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
+  }
+
+  /**
+   * A throttled loop may always queue as many requests as it has just served. Otherwise it would
+   * refuse whatever arrives during a stall, and those refusals would prolong the overload at any
+   * utilization. See journal/steal-time.md.
+   */
+  private long countPacedSlots() {
+    decayServedCount(loop.readClock());
+    double roomCount = servedCount - otherTasks.size();
+    return (long)
+        Math.max(MIN_PACED_SLOT_COUNT, Math.max(SLOTS_PER_TASK * lastTaskCount, roomCount));
+  }
+
+  private void decayServedCount(long nowNanos) {
+    servedCount *= StrictMath.exp((double) (servedNanos - nowNanos) / RATE_WINDOW_NANOS);
+    servedNanos = nowNanos;
   }
 
   /** Scales the last slice by the square root of its cycle's budget over what that cycle used. */
