@@ -46,7 +46,7 @@ Seed 1, 29 scenarios: none loses over 10% more plus 50. `gateway-cpu` went from 
 1.00 to 1.02). Simulated rescues of `cache-restart`, `cold-cache` and `surge` take as long as before, within 0.1 s.
 
 `outage-within-timeout` still loses 7,351 bookings and no read. Their last retry meets a store queue of up to 1.1 s, filled by younger
-bookings that could have waited. A queue in deadline order is untried.
+bookings that could have waited. Letting them overtake [failed](late-refusals-behind-queues.md#attempts-that-failed).
 
 ## The last fix
 

@@ -103,11 +103,9 @@ No window now ends while the loop lags. The test is `TransitEstimatorTest.doesNo
 
 ## Still open
 
-The next calibration raised the costs of a wake-up, a ping and a feed poll by 20% to 43%. With those, seed 8100225 is `degraded` again, and loses 9,598 requests instead of 344. Its quota was drawn for the earlier costs,
-and pacing cannot fit the pings and feed polls of its booking nodes into it. `nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink` keeps the earlier costs.
+The next calibration made seed 8100225 `degraded` again. [throttled-callers-probe-less.md](throttled-callers-probe-less.md) has the fix.
 
 Below about 0.03 cores, the pings and feed polls of a booking node fill its share by themselves, and compilation halves the rest. Seeds 8100041, 8100079 and 8100088 lose as much as before.
-Longer intervals for the pings of a throttled node were not tried.
 
 In `store-cpu`, the first stall of the replicas looks like a pause of the shard, in which waiting saves bookings. The leader then gets 25 ms of CPU a second while it compiles, of which its samples take 7.
 It commits almost nothing, and what was sent to it fails late. Only refusing every unanswered booking at about 42 ms would pass.

@@ -33,5 +33,9 @@ A read that its rider rejects as stale because of that outer delay is the same c
 | `slowCacheTierAndFailingStoreCauseNoLateRefusal` | A gateway does not retry a read whose refusal took over 50 ms | 581 late failures became 238. But 35 of 500 random incidents broke a promise instead of 30, and one stayed degraded, since those retries are often answered |
 | The same | It retries such a read only once | 757 |
 | `readsThatASlowStoreLinkMakesStaleAreRefusedInTime` | A leader sheds a read whose round would exceed `max_staleness` | The test keeps its one late failure. At 9,000 requests/s, 3,391 became 946, for 19% more lost requests |
+| Gateways are cut off for 4.9 s of a 7.2 s timeout, in a surge. The bookings' last retries then wait 1.1 s at the store, and are answered just too late | A retried booking overtakes the queue while its oldest request has twice its wait left | Worse: 5,899 lost bookings became 6,243, 20,737 reads were lost too, and there were 56,425 late failures instead of none |
+
+A queue in deadline order would not help that incident either. Each attempt of a rider carries the whole timeout, so the store cannot tell a last retry from a first.
+Sending the time that the request has left is untried; admission would then have to stop limiting a retry's wait to a quarter of it.
 
 The random incidents are `search --vary all --scale 0.05` from seed 9300001, without `cpu_limit` faults.
