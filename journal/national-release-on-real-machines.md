@@ -16,3 +16,23 @@ The smallest cluster for that is the one that the scenario is written for: 12 ho
 
 The same command on four network namespaces failed: generators lost their connections ten times a second. The [write pacer](write-pacing.md) announces its interval in an HTTP/2 frame of type 0xf7,
 and the frame writer extended that byte's sign into the length. The goodput stayed at 100%, since riders retry, so only the read-back showed it.
+
+## The first cluster
+
+18 virtual machines of 8 AMD EPYC cores, joined by tunnels that use those cores. The hypervisor took from 0 to 4 cores of each machine, which changed from minute to minute. These are all the runs that were attempted.
+The load is 1.65 million requests/s from 10 million riders, with a hit ratio of 94.6%, and 2,630 seats are sold per second.
+
+| commit | store's load | incident | controls | verdict | lost requests (bookings) | cause |
+|---|--:|---|---|---|--:|---|
+| 94b9b6cf | 80% | A third of the caches restart | on | `invalid` | 840 (0) of 159 million | A generator was 320 ms late, on a host with 2 cores of steal time |
+| 94b9b6cf | 80% | The same | off | `invalid` | | It collapsed before the fault: the store was 100% busy in the first seconds |
+| 94b9b6cf | 69% | The same | off | `invalid` | 80.8 million of 114 | It collapsed within 1 s of the fault, and stayed so. A generator was 2.2 s late |
+| 94b9b6cf | 69% | The same | on | `recovered`; `shed_latency` fails | 540,419 (0) of 160 million | Gateways [kept shedding](steal-time.md) on hosts with 3 to 4 cores of steal time |
+| df158a64 | 69% | A zone is cut off for good | on | `recovered`; `shed_latency` fails | 1,004,299 (27) of 110 million | The same for about 850,000; 150,000 timed out or failed as the zone was lost |
+
+The safety promises held in every run that was read back.
+
+- **The network is no longer the limit.** With controls on, a host with nodes sent about 10,300 packets/s and 375 Mbit/s, and the whole cluster 0.10 packets per request. In a collapse a host sends 1 Gbit/s in fewer packets.
+- **A request takes 10.5 µs** in the nodes, 17 cores in all. The tunnels and the kernel take more than a core on each host.
+- **The verdict came 47 to 49 s after the load:** 23 s of read-back, and 22 to 26 s of checking. With four hosts lost, nothing had to be copied.
+- **The run did not start in the steady state.** The hit ratio began 1.4 points low, since the entries' lifetimes ran during a preload of 3 s, and the preload ignored that riders read a key again.
