@@ -99,6 +99,7 @@ int main(int argument_count, char **arguments) {
     fputs("usage: open-loop PORT RATE SECONDS TIMEOUT_MS\n", stderr);
     return 2;
   }
+  srand48(getpid());
   port = atoi(arguments[1]);
   double rate = atof(arguments[2]), timeout_seconds = atof(arguments[4]) / 1e3;
   int request_count = rate * atof(arguments[3]), started_count = 0, oldest_index = 0;
