@@ -100,7 +100,7 @@ final class Exchange extends LoopMember implements RequestHandler {
       applyDecision(immediate);
     } else {
       decision = controls.gate.acquireAsync(admission);
-      var unused = decision.thenAcceptAsync(this::applyDecision, loop.eventLoop);
+      var unused = decision.thenAccept(this::passDecisionToLoop);
     }
   }
 
@@ -120,6 +120,16 @@ final class Exchange extends LoopMember implements RequestHandler {
     return wait == null;
   }
 
+  /** Runs on any thread. The wait for the loop is no latency of the upstream. */
+  private void passDecisionToLoop(Permit decided) {
+    decided.pause();
+    loop.eventLoop.execute(
+        () -> {
+          applyDecision(decided);
+          decided.resume();
+        });
+  }
+
   private void applyDecision(Permit decided) {
     decision = null;
     ShedReason reason = decided.getShedReason();
@@ -131,8 +141,6 @@ final class Exchange extends LoopMember implements RequestHandler {
       sendProblem(wait == null ? Problem.getShed(reason) : Problem.createWait(wait, request));
     } else {
       permit = decided;
-      loop.lagCompensator.pausePermit(decided);
-
       if (isUploading()) {
         decided.pause();
       }
@@ -143,6 +151,22 @@ final class Exchange extends LoopMember implements RequestHandler {
   private void startCall(RequestContext forwardedContext) {
     call = new UpstreamCall(loop, this, request, body, forwardedContext);
     call.start();
+  }
+
+  /** Called after a connect or a write, whose result a busy loop sees some iterations later. */
+  void excludeLoopLag() {
+    if (permit != null) {
+      loop.lagCompensator.pausePermit(permit);
+    }
+  }
+
+  /** Begins or ends a wait that the proxy itself causes. */
+  void setPaused(boolean isPaused) {
+    if (permit != null && isPaused) {
+      permit.pause();
+    } else if (permit != null) {
+      permit.resume();
+    }
   }
 
   private boolean isUploading() {

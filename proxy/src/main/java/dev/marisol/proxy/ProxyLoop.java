@@ -1,5 +1,6 @@
 package dev.marisol.proxy;
 
+import io.netty.channel.SingleThreadEventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -146,7 +147,8 @@ final class ProxyLoop {
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      eventLoop.execute(flushTask);
+      // An ordinary task could run several times between two polls, each counted as an iteration.
+      ((SingleThreadEventLoop) eventLoop).executeAfterEventLoopIteration(flushTask);
     }
   }
 

@@ -39,6 +39,7 @@ final class UpstreamCall implements UpstreamListener {
   private int unprocessedCount;
   private int retryCount;
   private boolean mayBeStale;
+  private boolean isWaitingInPool;
 
   UpstreamCall(
       ProxyLoop loop,
@@ -67,6 +68,18 @@ final class UpstreamCall implements UpstreamListener {
     pool.upstream.addOpenCount(1);
     nextContentIndex = 0;
     pool.openStream(this);
+    if (stream == null) {
+      exchange.excludeLoopLag();
+    }
+  }
+
+  @Override
+  public void setWaitingInPool(boolean isWaiting) {
+    if (isWaitingInPool != isWaiting) {
+      isWaitingInPool = isWaiting;
+      exchange.excludeLoopLag();
+      exchange.setPaused(isWaiting);
+    }
   }
 
   @Override
@@ -82,6 +95,7 @@ final class UpstreamCall implements UpstreamListener {
   @Override
   public void onStreamOpened(MessageStream<HttpRequest> opened, boolean mayBeStale) {
     stream = opened;
+    exchange.excludeLoopLag();
     this.mayBeStale = mayBeStale;
     HeaderList headers = HeaderList.of(request.head());
     if (controls.settings.upstreams().rewritesHost() || !headers.contains(HttpHeaderNames.HOST)) {

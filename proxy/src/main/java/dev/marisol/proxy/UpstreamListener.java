@@ -28,4 +28,7 @@ interface UpstreamListener extends StreamListener {
 
   /** Called with the 101 response to a WebSocket request. The listener now owns {@code channel}. */
   void onSwitchingProtocols(HttpResponse head, Channel channel);
+
+  /** Reports the start or the end of a wait for the pool's own limit on new connections. */
+  void setWaitingInPool(boolean isWaiting);
 }

@@ -62,6 +62,7 @@ final class UpstreamPool {
     if (connectingCount < MAX_CONNECTING_COUNT) {
       connectHttp1(listener);
     } else {
+      listener.setWaitingInPool(true);
       http1Waiters.add(listener);
     }
   }
@@ -96,13 +97,19 @@ final class UpstreamPool {
     while (waiter != null && !waiter.needsStream()) {
       waiter = http1Waiters.poll();
     }
+    if (waiter != null) {
+      waiter.setWaitingInPool(false);
+    }
     return waiter;
   }
 
   private static void failWaiters(Queue<UpstreamListener> waiters) {
     List<UpstreamListener> failed = List.copyOf(waiters);
     waiters.clear();
-    failed.forEach(UpstreamListener::onNotProcessed);
+    for (UpstreamListener waiter : failed) {
+      waiter.setWaitingInPool(false);
+      waiter.onNotProcessed();
+    }
   }
 
   void addIdleConnection(Http1UpstreamConnection connection) {
