@@ -9,7 +9,7 @@ With single requests, the testbed ranked the fixes for a shop by lost requests, 
 | decision | the alternative, and why not |
 |---|---|
 | `service.login` is sent on demand: when a value of it is missing, and once after a 401 | As a first step it cannot renew a token, and bots without a journey could not use it. Renewing by `expires_in` needs a second declaration, and misses a revoked token |
-| Cookies and the login's values belong to the client, other values to the journey | With all of them in the journey, 50 bots would log in at every poll. With `client_count: 1`, all riders now share one token |
+| What the login returns belongs to the client, and all else to the journey | With that in the journey too, 50 bots would log in at every poll. **I first shared all cookies, as a browser's tabs do.** A model tester with 5 clients then found 1,093 holds with the cart of another journey |
 | Each event loop keeps the last 20,000 clients | Sharing them between processes would make one rider's timing depend on another's |
 | A redirect is a request of its own | Followed inside the client, its load and its failures would be missing from the record |
 | A redirect to another origin is a failure | It would send load and credentials to a host that the user never named. Under the proxy the service's own URLs are such origins, so they are added to `redirect_origins` |

@@ -11,7 +11,7 @@ import java.util.List;
 import org.apache.commons.lang3.StringUtils;
 
 /**
- * The cookies of one client, by the rules of RFC 6265 for paths and expiry. {@code Domain} and
+ * The cookies of one journey, by the rules of RFC 6265 for paths and expiry. {@code Domain} and
  * {@code Secure} are ignored, since every request goes to the one service, under whatever address.
  */
 final class CookieJar {
@@ -37,6 +37,16 @@ final class CookieJar {
       cookie.setPath(
           StringUtils.defaultIfEmpty(StringUtils.substringBeforeLast(getPath(target), "/"), "/"));
     }
+    addCookie(new StoredCookie(cookie, nowNanos));
+  }
+
+  /** Adds the cookies of {@code other}, which replace those with the same name and path. */
+  void copyCookies(CookieJar other) {
+    other.cookies.forEach(this::addCookie);
+  }
+
+  private void addCookie(StoredCookie added) {
+    Cookie cookie = added.cookie();
     cookies.removeIf(
         stored ->
             stored.cookie().name().equals(cookie.name())
@@ -44,7 +54,7 @@ final class CookieJar {
     if (cookies.size() == MAX_COOKIE_COUNT) {
       cookies.remove(0);
     }
-    cookies.add(new StoredCookie(cookie, nowNanos));
+    cookies.add(added);
   }
 
   /** Returns the {@code Cookie} header of a request for {@code target}, which may be empty. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns arrivals into requests to a user's service. An arrival that is a booking is critical. */
 final class ServiceRequestFactory implements JourneyScript {
-  /** The least recently seen client beyond this many loses its cookies, and logs in again. */
+  /** The least recently seen client beyond this many has to log in again. */
   private static final int MAX_CLIENT_COUNT = 20_000;
 
   /** Shared by the event loops of this process, so that their ids differ. */

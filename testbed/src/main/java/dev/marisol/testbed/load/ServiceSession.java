@@ -57,9 +57,9 @@ public final class ServiceSession {
     }
   }
 
-  /** What the journeys of one client share, as the tabs of one browser do. */
+  /** The result of the latest login of one client, which is all that its journeys share. */
   static final class Client {
-    private final CookieJar cookies = new CookieJar();
+    private CookieJar loginCookies = new CookieJar();
     private Map<String, String> loginValues = Map.of();
     private int loginCount;
   }
@@ -141,6 +141,11 @@ public final class ServiceSession {
   private final Client client;
   private final Map<String, String> values = new HashMap<>();
 
+  private final CookieJar cookies = new CookieJar();
+
+  /** Those that a login of this journey has received so far. */
+  private @Nullable CookieJar newLoginCookies;
+
   /** Null between steps. */
   private @Nullable Exchange step;
 
@@ -192,11 +197,14 @@ public final class ServiceSession {
             ? redirectTarget
             : context.basePath()
                 + exchange.template().createPath(keyRank, exchange.id(), allValues);
-    loginCountAtRequest = client.loginCount;
+    if (loginCountAtRequest != client.loginCount) {
+      loginCountAtRequest = client.loginCount;
+      cookies.copyCookies(client.loginCookies);
+    }
     return new Request(
         exchange,
         allValues,
-        client.cookies.formatHeader(openTarget, context.nanoClock().getAsLong()),
+        cookies.formatHeader(openTarget, context.nanoClock().getAsLong()),
         new SessionRules(
             context.origins(),
             exchange.redirectCount(),
@@ -209,8 +217,15 @@ public final class ServiceSession {
     ServiceReply.Details details = reply.details();
     String target = Objects.requireNonNull(openTarget);
     openTarget = null;
+    if (newLoginCookies == null && answered.template().equals(context.login())) {
+      newLoginCookies = new CookieJar();
+    }
+    long nowNanos = context.nanoClock().getAsLong();
     for (String header : details.cookies()) {
-      client.cookies.storeCookie(header, target, context.nanoClock().getAsLong());
+      cookies.storeCookie(header, target, nowNanos);
+      if (newLoginCookies != null) {
+        newLoginCookies.storeCookie(header, target, nowNanos);
+      }
     }
     int statusCode = reply.response().statusCode();
     if (details.redirectTarget() != null) {
@@ -223,9 +238,9 @@ public final class ServiceSession {
       return Continuation.RESEND;
     }
     if (details.needsLogin()) {
-      hasRenewedLogin = true;
       // Another journey of this client may have logged in since the request was sent.
       if (client.loginCount == loginCountAtRequest) {
+        hasRenewedLogin = true;
         startLogin(answered);
       }
       return Continuation.RESEND;
@@ -241,8 +256,10 @@ public final class ServiceSession {
       values.putAll(extractedValues);
     } else if (isPrimary) {
       client.loginValues = extractedValues;
+      client.loginCookies = Objects.requireNonNull(newLoginCookies);
       client.loginCount++;
     }
+    newLoginCookies = null;
     if (login != null) {
       login = null;
       return isPrimary ? Continuation.RESEND : Continuation.FAIL;

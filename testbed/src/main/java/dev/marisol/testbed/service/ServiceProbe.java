@@ -167,7 +167,8 @@ final class ServiceProbe {
     private final Caller client;
     private final Sequence sequence;
     private final Duration timeout;
-    private final ServiceSession session = new ServiceSession(sessionContext);
+    private ServiceSession session = new ServiceSession(sessionContext);
+    private int keyRank;
     private int stepIndex;
     private ServiceRequest request;
     private int attemptCount;
@@ -190,7 +191,7 @@ final class ServiceProbe {
       Population population = sequence.population();
       return population == null
           ? template.createRequest(0, nextId--)
-          : session.createRequest(template, 0).createAttempt(population.getClientId(0), null);
+          : session.createRequest(template, keyRank).createAttempt(population.getClientId(0), null);
     }
 
     private void sendAttempt() {
@@ -206,6 +207,16 @@ final class ServiceProbe {
               ? Continuation.FAIL
               : sequence.population() == null ? Continuation.STOP : session.onAnswer(reply);
       stepIndex += continuation == Continuation.ADVANCE ? 1 : 0;
+      int lastRank = service.keys().count() - 1;
+      if (continuation == Continuation.STOP
+          && sequence.population() != null
+          && keyRank < lastRank) {
+        // The busiest key may be sold out, which would leave the later steps untried.
+        keyRank = lastRank;
+        stepIndex = 0;
+        session = new ServiceSession(sessionContext);
+        continuation = Continuation.RESEND;
+      }
       if (continuation == Continuation.STOP || stepIndex == sequence.templates().size()) {
         result.complete(null);
       } else if (continuation != Continuation.FAIL) {
@@ -242,7 +253,7 @@ final class ServiceProbe {
       return reply.response().statusCode() == HttpURLConnection.HTTP_NOT_FOUND
               && request.kind().path().contains("{key}")
           ? " for the key %s (see service.keys.first and service.keys.file)"
-              .formatted(service.keys().getValue(0))
+              .formatted(service.keys().getValue(keyRank))
           : "";
     }
 

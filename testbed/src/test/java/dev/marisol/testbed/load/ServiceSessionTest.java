@@ -142,6 +142,22 @@ class ServiceSessionTest {
   }
 
   @Test
+  void sharesTheCookiesOfTheLoginAndNotThoseOfAStep() {
+    sendRequest(HOLD);
+    sendResponse(201, "{\"id\": 1}", "set-cookie: cart=1; Path=/");
+    sendRequest(PAY);
+    sendResponse(303, "", "location: /welcome", "set-cookie: user=a; Path=/");
+    sendRequest(PAY);
+    sendResponse(200, "{\"token\": 1}");
+    sendRequest(PAY);
+    assertThat(request.headers()).containsEntry("cookie", "cart=1; user=a");
+
+    openSession(CLIENT_ID);
+    sendRequest(BROWSE);
+    assertThat(request.headers()).containsEntry("cookie", "user=a");
+  }
+
+  @Test
   void escapesAnyExtractedValueForThePathTheHeadersAndTheBody() throws IOException {
     holdSeat("h");
     answerLogin("t");

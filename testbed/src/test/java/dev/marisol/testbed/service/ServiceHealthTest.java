@@ -14,6 +14,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.ServiceReply;
+import dev.marisol.testbed.load.ServiceRequest;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.phase.RunContext;
@@ -79,6 +80,31 @@ class ServiceHealthTest {
     world.runFor(SECONDS.toNanos(5));
 
     assertThat(answered).isCompleted();
+  }
+
+  @Test
+  void probesAJourneyOnAnotherKeyIfTheBusiestIsSoldOut() {
+    Scenario scenario =
+        DOCUMENT
+            .withAssignment("service.requests=[{name: hold, path: '/{key}', critical: true}]")
+            .withAssignment("journeys.buy=[{request: hold}]")
+            .withAssignment("populations=[{name: people, share: 1, journey: buy}]")
+            .resolve();
+    Caller client =
+        (request, context, timeoutNanos, handler) -> {
+          boolean isSoldOut = ((ServiceRequest) request).path().equals("/0");
+          handler.onReply(
+              new ServiceReply(new ServiceResponse(isSoldOut ? 409 : 500, false), isSoldOut, ""));
+        };
+
+    CompletableFuture<Void> answered =
+        new ServiceProbe(loop, scenario, Duration.ofSeconds(1), List.of(client)).checkAnswers();
+    world.runFor(SECONDS.toNanos(5));
+
+    assertThat(answered)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("hold (GET /{key}) got status 500");
   }
 
   /**
