@@ -10,9 +10,12 @@ import dev.marisol.testbed.hosts.RunnerMessage.Sighting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Spreads every host's {@link RunnerState} along the {@link RunnerTree}. A heartbeat has a few
@@ -45,7 +48,7 @@ final class HeartbeatRelay {
   private final Owner owner;
   private final Map<Integer, Map<Integer, Sighting>> sightingsByNeighbor = new HashMap<>();
   private final List<Event.SampleCopied> unsentSamples = new ArrayList<>();
-  private List<Integer> calledHosts = List.of();
+  private final Set<Integer> calledHosts = new HashSet<>();
   private long beat;
   private long nextPushNanos;
   private boolean isPushPending;
@@ -68,8 +71,11 @@ final class HeartbeatRelay {
   void sendHeartbeats() {
     long nowNanos = loop.nanoTime();
     List<Integer> hosts = tree.selectHostsToCall(nowNanos, host -> remotes.isAlive(host, nowNanos));
-    calledHosts.stream().filter(host -> !hosts.contains(host)).forEach(links::disconnectHost);
-    calledHosts = hosts;
+    Set<Integer> formerNeighbors = new HashSet<>(calledHosts);
+    Stream.concat(hosts.stream(), tree.listNeighbors(nowNanos).stream())
+        .forEach(formerNeighbors::remove);
+    formerNeighbors.forEach(links::disconnectHost);
+    calledHosts.removeAll(formerNeighbors);
     hosts.forEach(this::callHost);
     unsentSamples.clear();
   }
@@ -103,6 +109,7 @@ final class HeartbeatRelay {
   }
 
   private void callHost(int host) {
+    calledHosts.add(host);
     var unused =
         links
             .callHost(host, createHeartbeat(host), CALL_TIMEOUT)
