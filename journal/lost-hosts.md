@@ -5,6 +5,8 @@ barriers. They learned of a death up to a minute late and could not date it, and
 
 ## The protocol
 
+The states now travel along a tree, and the observer is the first generator host; see [one command](one-command-verdict.md).
+
 Each runner now sends its whole state to every other ten times a second: the run, the time since time zero, its open proposals, and
 its decisions on the receiver's proposals. That replaced per-key announcements with acknowledgements, and dates a loss within 100 ms.
 
