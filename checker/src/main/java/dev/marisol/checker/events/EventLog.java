@@ -9,11 +9,15 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.history.RunNotFoundException;
+import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -136,6 +140,32 @@ public record EventLog(
         consumer.accept(validateEvent(event));
       }
     }
+  }
+
+  /**
+   * Adds {@code events} to this log, which must be closed and intact. The file changes atomically.
+   */
+  public void appendEvents(List<? extends Event> events) throws IOException {
+    byte[] endLine = EventLogFormat.END_LINE.getBytes(ISO_8859_1);
+    Path copy = file.resolveSibling(file.getFileName() + ".tmp");
+    LineChecksums oldChecksums = new LineChecksums();
+    LineChecksums newChecksums = new LineChecksums();
+    try (BufferedReader lines = Files.newBufferedReader(file, ISO_8859_1);
+        FileOutputStream copyFile = new FileOutputStream(copy.toFile());
+        OutputStream output = new BufferedOutputStream(copyFile)) {
+      for (byte[] json = readVerifiedLine(file, lines, oldChecksums);
+          !Arrays.equals(json, endLine);
+          json = readVerifiedLine(file, lines, oldChecksums)) {
+        newChecksums.writeLine(json, output);
+      }
+      for (Event event : events) {
+        newChecksums.writeLine(EventLogFormat.MAPPER.writeValueAsBytes(event), output);
+      }
+      newChecksums.writeLine(endLine, output);
+      output.flush();
+      copyFile.getFD().sync();
+    }
+    Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public boolean hasSameRun(EventLog other) {

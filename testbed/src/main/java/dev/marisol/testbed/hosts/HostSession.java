@@ -2,6 +2,7 @@ package dev.marisol.testbed.hosts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.testbed.run.ExitStatus;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -44,6 +46,7 @@ public final class HostSession implements AutoCloseable {
   private final NettyEventLoop loop = NettyEventLoop.start("hosts", PollSchedule.IMMEDIATE);
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final RunnerProtocol protocol;
+  private final List<Event.HostLost> lateLosses = new CopyOnWriteArrayList<>();
   private int runIndex;
   private long runId;
 
@@ -123,6 +126,7 @@ public final class HostSession implements AutoCloseable {
   public void finishRun() throws InterruptedException {
     boolean isLast = ++runIndex == runCount;
     loop.runAndWait(() -> protocol.finishRun(isLast));
+    lateLosses.clear();
     long endNanos = System.nanoTime() + LEAVE_TIMEOUT.toNanos();
     while (isLast
         && !loop.callAndWait(protocol::haveOthersFinishedRun)
@@ -159,6 +163,15 @@ public final class HostSession implements AutoCloseable {
     CompletableFuture<T> result =
         CompletableFuture.completedFuture(protocol).thenComposeAsync(operation, loop::execute);
     return CompletableFuture.anyOf(failure, result).thenCompose(done -> result);
+  }
+
+  /** Remembers a host that was lost after the current run's event log was closed. Thread-safe. */
+  void addLateLoss(Event.HostLost loss) {
+    lateLosses.add(loss);
+  }
+
+  List<Event.HostLost> listLateLosses() {
+    return List.copyOf(lateLosses);
   }
 
   void updateProtocol(Consumer<RunnerProtocol> update) {

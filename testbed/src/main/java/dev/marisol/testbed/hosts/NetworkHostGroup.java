@@ -33,6 +33,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   private final Map<Integer, HostProgress> progressByHost = new ConcurrentHashMap<>();
   private @Nullable RepairCoordinator repairs;
   private boolean isClosed;
+  private volatile long timeZeroNanos;
 
   /** Creates a group that records lost and returning hosts in {@code recorder}. */
   public NetworkHostGroup(
@@ -56,7 +57,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
     session.updateProtocol(protocol -> protocol.monitorHosts(silenceTimeout, emptyDisks, outages));
     recorder.runAtStart(
         () -> {
-          long timeZeroNanos = loop.nanoTime() - recorder.getElapsedNanos();
+          timeZeroNanos = loop.nanoTime() - recorder.getElapsedNanos();
           session.updateProtocol(protocol -> protocol.startMeasuring(timeZeroNanos));
         });
     return outages.runFailure;
@@ -155,6 +156,10 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
     isClosed = true;
   }
 
+  private synchronized boolean isClosed() {
+    return isClosed;
+  }
+
   private synchronized void executeOnLoop(Runnable task) {
     if (!isClosed) {
       loop.execute(task);
@@ -178,6 +183,9 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
               .filter(node -> isOnHost(node, host))
               .boxed()
               .toList();
+      if (isClosed()) {
+        session.addLateLoss(new Event.HostLost(lastMessageNanos - timeZeroNanos, host, nodes));
+      }
       executeOnLoop(
           () -> {
             if (!recorder.isRecording() && originNanos.isEmpty()) {

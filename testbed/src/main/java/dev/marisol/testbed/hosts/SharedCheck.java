@@ -1,6 +1,7 @@
 package dev.marisol.testbed.hosts;
 
 import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.hosts.ShareKey.Kind;
@@ -76,7 +77,21 @@ public final class SharedCheck implements AutoCloseable {
     ShareKey key =
         new ShareKey(Kind.OWN_LOGS, runIndex, ownLog.get().runId(), hosts.localIndex(), 0);
     Map<Integer, byte[]> logsByHost =
-        fetchShares(IntStream.range(0, hosts.names().size()).boxed().toList(), key);
+        fetchShares(
+            IntStream.range(0, hosts.names().size())
+                .filter(host -> host != hosts.localIndex())
+                .boxed()
+                .toList(),
+            key);
+    // The checker accepts a missing log only if another records the loss of its host.
+    List<Event.HostLost> losses =
+        session.listLateLosses().stream()
+            .filter(loss -> !logsByHost.containsKey(loss.host()))
+            .toList();
+    if (runIndex == recordedRunCount - 1 && !losses.isEmpty()) {
+      ownLog.get().appendEvents(losses);
+    }
+    logsByHost.put(hosts.localIndex(), readLogs(key));
     sharesByKey.put(
         key.withKind(Kind.ALL_LOGS, 0),
         CompletableFuture.completedFuture(Bundles.joinParts(logsByHost)));

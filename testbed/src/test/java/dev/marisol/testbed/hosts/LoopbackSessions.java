@@ -22,6 +22,9 @@ final class LoopbackSessions implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(4);
 
+  /** Longer than any run that a test checks. */
+  private static final Duration ELAPSED_TIME = Duration.ofMinutes(5);
+
   record Host(
       int index,
       HostSession session,
@@ -71,7 +74,12 @@ final class LoopbackSessions implements AutoCloseable {
           host.session().joinRun();
           return host.group().monitorHosts(SILENCE_TIMEOUT, false);
         });
-    loop.runAndWait(() -> hosts.forEach(host -> host.recorder().startRecording(loop.nanoTime())));
+    loop.runAndWait(
+        () ->
+            hosts.forEach(
+                host -> host.recorder().startRecording(loop.nanoTime() - ELAPSED_TIME.toNanos())));
+    // The groups learn time zero in tasks of their own.
+    loop.runAndWait(() -> {});
   }
 
   /** Calls {@code task} for every host at once, and returns the results in the hosts' order. */

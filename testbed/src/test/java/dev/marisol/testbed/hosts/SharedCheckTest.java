@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -110,6 +111,28 @@ class SharedCheckTest {
       assertThat(warnings)
           .containsExactly("Without the record of host 3 (127.0.0.1): it was lost.");
       assertThat(result.invalidReasons()).contains("the history of generator 0 is missing");
+      assertThat(result)
+          .usingRecursiveComparison()
+          .withComparatorForType(Double::compare, Double.class)
+          .isEqualTo(
+              RunChecker.checkRun(
+                  sessions.hosts.stream().map(host -> shares.get(host.index())).toList()));
+    }
+  }
+
+  @Test
+  void givesTheVerdictWhenANodeHostIsLostAfterTheRunHasEnded() throws Exception {
+    Path whole = simulateRun(1);
+    try (LoopbackSessions sessions = new LoopbackSessions(12, 1)) {
+      List<Path> shares = splitRecord(whole, sessions, 0);
+      // Host 5 has only a cache node, so the record needs no copies of its samples.
+      sessions.hosts.forEach(host -> host.group().close());
+      sessions.stopHost(sessions.hosts.get(5));
+
+      RunResult result = checkShares(sessions, shares, new ArrayList<>());
+
+      assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(Verdict.RECOVERED);
+      assertThat(result.faults()).hasSize(1);
       assertThat(result)
           .usingRecursiveComparison()
           .withComparatorForType(Double::compare, Double.class)
