@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues in which controls on lose requests that could be answered. */
+/** The known issues in which controls on lose requests that could be answered. */
 @SlowSimulation
 class AvoidableLossTest {
   @TempDir Path outputDirectory;
