@@ -31,7 +31,7 @@ A national on-sale has ten million riders in the middle of a purchase, and bots 
 | 10,000,000 | 10.51, 9.87 | 933 |
 
 The rows of 10,063,956 riders take 452 MiB, and 3.6 to 4.8 s to draw. Taking a rider from the wheel and adding it again takes 0.6 µs at that size, on a busy host. That is probably the latency of memory, since the rows of a bucket are
-scattered. Contiguous buckets could save it, but no shipped scenario has more than half a million riders in a generator.
+scattered. Contiguous buckets could save it, but `national-release` has only about 300,000 riders in a generator.
 
 On real processes, 90,000 requests/s for 135 s with 9.9 million riders in progress lost nothing. `check` took 36 s for that run on shared cores, and worked in a heap of 1.5 GiB.
 

@@ -31,7 +31,9 @@ class SmallFormsTest {
     "machine-loss, off, COLLAPSED",
     "machine-loss, on, RECOVERED",
     "cache-flush, off, COLLAPSED",
-    "cache-flush, on, RECOVERED"
+    "cache-flush, on, RECOVERED",
+    "on-sale, off, COLLAPSED",
+    "on-sale, on, RECOVERED"
   })
   void hasTheVerdictOfTheFullScenarioOnTwoCores(
       String name, String controls, Verdict expected, @TempDir Path directory) throws Exception {
