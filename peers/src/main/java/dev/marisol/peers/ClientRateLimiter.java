@@ -18,7 +18,7 @@ import java.util.Optional;
  */
 public final class ClientRateLimiter {
   /** The first part of the name of each parameter. */
-  public static final String NAME = "client_limit";
+  public static final String NAME = "per_client";
 
   /** As in a full zone of nginx's {@code limit_req}, the least recent client is forgotten. */
   private static final int MAX_CLIENT_COUNT = 100_000;
@@ -58,7 +58,7 @@ public final class ClientRateLimiter {
   }
 
   /**
-   * Returns the limiter that {@code values} configure, if they have {@code client_limit.rate}.
+   * Returns the limiter that {@code values} configure, if they have {@code per_client.rate}.
    *
    * @throws IllegalArgumentException naming an unknown key or a bad value
    */

@@ -18,7 +18,7 @@ class ClientRateLimiterTest {
   void givesEachClientItsBurstAndThenItsRate() {
     ClientRateLimiter limiter =
         ClientRateLimiter.create(
-                Map.of("client_limit.rate", "2", "client_limit.burst", "5"), () -> nowNanos)
+                Map.of("per_client.rate", "2", "per_client.burst", "5"), () -> nowNanos)
             .orElseThrow();
 
     assertThat(countPermits(limiter, 1)).isEqualTo(5);
@@ -35,7 +35,7 @@ class ClientRateLimiterTest {
   @Test
   void namesAnInvalidParameter() {
     assertThatThrownBy(
-            () -> ClientRateLimiter.create(Map.of("client_limit.rate", "0"), () -> nowNanos))
-        .hasMessageContaining("client_limit.rate must be a number");
+            () -> ClientRateLimiter.create(Map.of("per_client.rate", "0"), () -> nowNanos))
+        .hasMessageContaining("per_client.rate must be a number");
   }
 }

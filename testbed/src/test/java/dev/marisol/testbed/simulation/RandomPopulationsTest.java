@@ -96,7 +96,10 @@ class RandomPopulationsTest {
     for (String controls : List.of("off", "on", "on-with-waiting-room")) {
       RunResult result =
           SmallScenarios.simulateAndCheck(
-              scenario, controls, Files.createTempDirectory(directory, "run"), SimulationHooks.NONE);
+              scenario,
+              controls,
+              Files.createTempDirectory(directory, "run"),
+              SimulationHooks.NONE);
 
       assertThat(result.invalidReasons()).as(controls).isEmpty();
       assertThat(result.populations().get(0).finishedJourneys()).as(controls).isPositive();
