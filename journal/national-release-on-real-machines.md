@@ -28,7 +28,7 @@ The load is 1.65 million requests/s from 10 million riders, with a hit ratio of 
 | 94b9b6cf | 80% | The same | off | `invalid` | | It collapsed before the fault: the store was 100% busy in the first seconds |
 | 94b9b6cf | 69% | The same | off | `invalid` | 80.8 million of 114 | It collapsed within 1 s of the fault, and stayed so. A generator was 2.2 s late |
 | 94b9b6cf | 69% | The same | on | `recovered`; `shed_latency` fails | 540,419 (0) of 160 million | Gateways [kept shedding](steal-time.md) on hosts with 3 to 4 cores of steal time |
-| df158a64 | 69% | A zone is cut off for good | on | `recovered`; `shed_latency` fails | 1,004,299 (27) of 110 million | The same for about 850,000; 150,000 timed out or failed as the zone was lost |
+| df158a64 | 69% | A zone is cut off for good | on | `recovered`; `shed_latency` fails | 1,004,299 (27) of 110 million | 855,000 were shed by gateways, again on hosts with steal time. 150,000 timed out or failed as the zone was lost |
 
 The safety promises held in every run that was read back.
 
@@ -36,3 +36,7 @@ The safety promises held in every run that was read back.
 - **A request takes 10.5 µs** in the nodes, 17 cores in all. The tunnels and the kernel take more than a core on each host.
 - **The verdict came 47 to 49 s after the load:** 23 s of read-back, and 22 to 26 s of checking. With four hosts lost, nothing had to be copied.
 - **The run did not start in the steady state.** The hit ratio began 1.4 points low, since the entries' lifetimes ran during a preload of 3 s, and the preload ignored that riders read a key again.
+
+## The second cluster
+
+The three causes were then changed: the shedding under steal time, the preload, and the generators' count and collector. None of them shows at full size on one machine, so the same questions went to the same 18 machines.
