@@ -11,7 +11,8 @@ import java.util.Arrays;
  * <p>The limit is {@code share(priority) * slack - drainRate * overloadDuration}, and at least that
  * of a lasting overload. The slack is the remaining time less the request's own service. An
  * overload begins when the queue reaches the limit, so a burst that fits the deadlines loses
- * nothing.
+ * nothing. A shed does not lower the limits of requests with a much longer timeout, unless it is of
+ * critical requests that are a fifth of all arrivals.
  */
 final class ShedPolicy {
   /** In an overload, the limit falls by up to this many seconds per second. */

@@ -7,10 +7,10 @@ package dev.marisol.controls.fairness;
  * rate = 0.97 * capacity / (answers per admitted client) * (1 - backlog / DRAIN_SECONDS)
  * </pre>
  *
- * <p>The capacity is the rate of answers while requests are shed, and grows ever faster while none
- * is. The backlog is the shed clients, who return once a second, in seconds of that capacity. For
- * example, with 1,000 answers/s, 4 answers per client and 500 sheds/s, the rate is {@code 0.97 *
- * 250 * (1 - 0.5 / 5)}, or 218 clients/s. Not thread-safe.
+ * <p>The capacity is the rate of answers while requests are shed or queue, and otherwise grows ever
+ * faster. The backlog is the queue delay plus the shed clients, who return once a second, in
+ * seconds of that capacity. For example, with 1,000 answers/s, 4 answers per client and 500
+ * sheds/s, the rate is {@code 0.97 * 250 * (1 - 0.5 / 5)}, or 218 clients/s. Not thread-safe.
  */
 final class AdmissionRate {
   /**

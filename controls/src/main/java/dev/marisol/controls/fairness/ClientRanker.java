@@ -143,11 +143,12 @@ public final class ClientRanker {
   /** Reports that a request of {@code clientId} was shed, here or by a later server. */
   public void recordShed(long clientId) {
     long nowNanos = clock.nanoTime();
+    // Heavy clients stay demoted until the sheds of this overload show that they are not its cause.
+    double previousShare = nowNanos - overloadEndNanos < 0 ? heavyShedShare : 1;
     overloadEndNanos = nowNanos + OVERLOAD_NANOS;
     boolean isHeavy =
         clientId != ClientIds.ANONYMOUS
             && table.addCount(clientId, SHED_COUNT, nowNanos) > burstCount;
-    double previousShare = heavyShedShare;
     heavyShedShare = previousShare + ((isHeavy ? 1 : 0) - previousShare) / SHED_SMOOTHING_COUNT;
   }
 

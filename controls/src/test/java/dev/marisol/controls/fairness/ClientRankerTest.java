@@ -39,6 +39,17 @@ class ClientRankerTest {
   }
 
   @Test
+  void keepsHeavyClientDemotedFromTheFirstShed() {
+    sendRequests(ClientIds.ANONYMOUS, 1000);
+    sendRequests(BOT, 50);
+    clock.advance(Duration.ofSeconds(1));
+
+    recordSheds(BOT, 1);
+
+    assertThat(ranker.rankRequest(BOT, Priority.NORMAL).getDemotion()).isGreaterThan(1);
+  }
+
+  @Test
   void ranksHeaviestClientLowest() {
     sendRequests(BOT, 5000);
     sendRequests(OFFICE, 100);

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.checker.result.PopulationResult;
 import dev.marisol.checker.result.RunResult;
@@ -77,7 +78,16 @@ class ClientControlsTest {
     PopulationResult office = runScenario(scenario, "on-with-waiting-room");
 
     assertThat(office.lostRequests()).isZero();
-    assertThat(office).isEqualTo(runScenario(scenario, "on-without-fairness"));
+    assertThat(office).isEqualTo(runScenario(scenario, "on"));
+    // No other client's read joins the lookup of a heavy one, which can move a latency either way.
+    PopulationResult expected = runScenario(scenario, "on-without-fairness");
+    assertThat(office)
+        .usingRecursiveComparison()
+        .withComparatorForType(Double::compare, Double.class)
+        .ignoringFields("finishSeconds")
+        .isEqualTo(expected);
+    assertThat(office.finishSeconds().p99())
+        .isCloseTo(expected.finishSeconds().p99(), withinPercentage(1));
   }
 
   @Test
