@@ -3,15 +3,18 @@ package dev.marisol.testbed.phase;
 import static dev.marisol.checker.verdict.RunEvents.PERIOD_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.verdict.ValidityCheck;
 import dev.marisol.testbed.fault.HostProgress;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Ends a run of real processes that is certain to be invalid, or that does not finish. It runs on
@@ -47,11 +50,14 @@ public final class RunWatchdog {
 
   private long requestCountBeforePeriod;
 
-  /** The lost requests that may have arrived before the pre-trigger period. */
+  /** Two upper bounds on the lost requests that arrived before the pre-trigger period. */
   private long lostCountBeforePeriod;
+
+  private long unansweredCountBeforePeriod;
 
   private long requestCount;
   private long lostCount;
+  private boolean hasLostHost;
 
   public RunWatchdog(Scenario scenario, RunContext context, Consumer<RunEndedException> endRun) {
     this.scenario = scenario;
@@ -59,43 +65,80 @@ public final class RunWatchdog {
     this.endRun = endRun;
     triggerNanos = scenario.getTriggerStart().toNanos();
     periodStartNanos = Math.max(0, triggerNanos - PERIOD_NANOS);
-    timeoutNanos = scenario.rider().calls().timeout().toNanos();
+    timeoutNanos =
+        Stream.concat(
+                Stream.of(scenario.rider()),
+                scenario.workload().populations().stream().map(Population::rider))
+            .mapToLong(rider -> rider.calls().timeout().toNanos())
+            .max()
+            .orElseThrow();
   }
 
   /** Watches the losses of the whole chain, until those of the pre-trigger period are all known. */
   public void watchPreTriggerPeriod() {
+    context.recorder().addListener(event -> hasLostHost |= event instanceof Event.HostLost);
+    pollCounts();
+  }
+
+  private void pollCounts() {
     long elapsedNanos = context.recorder().getElapsedNanos();
+    long knownLostCount = updateCounts(elapsedNanos);
+    if (knownLostCount > MAX_LOST_SHARE * estimateRequestCount()
+        && knownLostCount >= MIN_LOST_COUNT
+        && elapsedNanos >= MIN_RUN_NANOS) {
+      endRunOnceHostsReport(elapsedNanos);
+    } else if (elapsedNanos < triggerNanos + timeoutNanos + MAX_COUNT_DELAY_NANOS) {
+      context.loop().schedule(POLL_INTERVAL_NANOS, this::pollCounts);
+    }
+  }
+
+  /** Returns a lower bound on the lost requests of the pre-trigger period. */
+  private long updateCounts(long elapsedNanos) {
     LoadCounts totals =
         context.hosts().listOtherProgress().stream()
             .map(HostProgress::totals)
             .reduce(context.load().getCounts(), LoadCounts::add);
-    if (periodStartNanos > 0 && elapsedNanos < periodStartNanos) {
-      requestCountBeforePeriod = totals.requestCount();
-    }
-
-    if (periodStartNanos > 0
-        && elapsedNanos < periodStartNanos + timeoutNanos + MAX_COUNT_DELAY_NANOS) {
-      lostCountBeforePeriod = totals.lostCount();
+    if (periodStartNanos > 0) {
+      long periodNanos = elapsedNanos - periodStartNanos;
+      if (periodNanos < 0) {
+        requestCountBeforePeriod = totals.requestCount();
+      }
+      if (periodNanos < MAX_COUNT_DELAY_NANOS) {
+        unansweredCountBeforePeriod = totals.requestCount() - totals.answeredCount();
+      }
+      if (periodNanos < MAX_COUNT_DELAY_NANOS + timeoutNanos) {
+        lostCountBeforePeriod = totals.lostCount();
+      }
     }
     if (elapsedNanos < triggerNanos) {
       requestCount = totals.requestCount() - requestCountBeforePeriod;
       lostCount = totals.lostCount();
     }
-    long knownLostCount = Math.max(lostCount, totals.earlyLostCount()) - lostCountBeforePeriod;
-    if (knownLostCount > MAX_LOST_SHARE * estimateRequestCount()
-        && knownLostCount >= MIN_LOST_COUNT
-        && elapsedNanos >= MIN_RUN_NANOS) {
-      endRun.accept(
-          new RunEndedException(
-              String.format(
-                  Locale.ROOT,
-                  "%s was under %.0f%% (the run ended early, at %.0f s)",
-                  ValidityCheck.UNHEALTHY_START,
-                  100 * (1 - MAX_LOST_SHARE),
-                  Nanos.toSeconds((double) elapsedNanos))));
-    } else if (elapsedNanos < triggerNanos + timeoutNanos + MAX_COUNT_DELAY_NANOS) {
-      context.loop().schedule(POLL_INTERVAL_NANOS, this::watchPreTriggerPeriod);
+    return Math.max(lostCount, totals.earlyLostCount())
+        - Math.min(lostCountBeforePeriod, unansweredCountBeforePeriod);
+  }
+
+  /**
+   * The loss of a host is a trigger of its own, which makes the losses part of a valid run. So
+   * every host must have reported after {@code lossNanos}.
+   */
+  private void endRunOnceHostsReport(long lossNanos) {
+    if (hasLostHost) {
+      return;
     }
+    if (context.hosts().listOtherProgress().stream()
+        .anyMatch(progress -> progress.second() * Nanos.SECOND < lossNanos)) {
+      context.loop().schedule(POLL_INTERVAL_NANOS, () -> endRunOnceHostsReport(lossNanos));
+      return;
+    }
+    endRun.accept(
+        new RunEndedException(
+            String.format(
+                Locale.ROOT,
+                "%s was under %.0f%% (the run ended early, at %.0f s)",
+                ValidityCheck.UNHEALTHY_START,
+                100 * (1 - MAX_LOST_SHARE),
+                Nanos.toSeconds((double) context.recorder().getElapsedNanos()))));
   }
 
   /** Generators that fall behind have sent fewer requests than the period has. */
