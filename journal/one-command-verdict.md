@@ -25,18 +25,22 @@ It also equals that of the undivided record, except for `shed_latency`, whose bu
 
 The reporter is the first generator host that is not lost. A host without generators would survive more often, but it can be on the wrong side of a partition,
 and a run that loses a generator is invalid whoever reports it. The choice and the exit status are two ordinary agreements, which repeat if the reporter is lost.
+A host that dies between the last agreement and the collection leaves no log, and no other log has its loss, so the reporter appends that to its own.
 Each run is checked when it ends. Checking all at the end would make the first run invalid when a zone is lost in the second, since its logs would be gone.
 
 ## Where the time went
 
-The first run on 18 machines gave its verdict 47 s after the load: 24 s of read-back and 22 s of check.
+Four runs of 1.65 million requests/s on 18 machines of 8 cores gave their verdicts 47 to 49 s after the load, one of them a collapse and one without a zone.
+The check took 18 to 26 s. The read-back took 22 to 29 s, or in the collapse 10 s after 13 s of draining. The first and third changes below came after those runs.
 
 | cause | change | effect alone |
 |---|---|---|
-| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | READBACK |
+| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | Not measured |
 | Each failed attempt was judged along the path through every booking node, for every fault. A zone that never returns keeps that up to the end | A failure that is outside every fault's detection time can be excused only by a silent gateway | A simulated collapse of 228 nodes with a third paused: 27.6 s to 9.1 s, with the same `result.json` |
 | A cache miss for each request's key count, and a stream for each journey | Batches of 256 additions | One generator's 4.9 million requests: 9.0, 8.6 and 10.1 s to 6.7, 7.9 and 9.6 s |
 | Misses of the TLB, as a guess | Transparent huge pages | 9.6 s to 10.4 s, in one run; not kept |
+
+The default job did not get shorter. Its histories were already analysed in parallel, and `check` on its simulated record takes 9.0 to 10.7 s on two busy cores, against 9.5 to 10.9 s before.
 
 What remains is mostly a cache miss for each request's journey. The check of a history is one thread, so a host needs a core for each of its generators.
 
@@ -57,6 +61,8 @@ Liveness is a counter. An age alone would not do: each hop makes it younger by t
 
 The tree needs no election. Each host calls one of a lower rank, and searches further while none replies, so each side of a partition has a tree. The agreements did not change.
 
+`up` still polls all hosts, since its guards on faults need each host's own recent word.
+
 Every host also sampled the steady state of all caches. It now samples the cells of its own nodes, each node from a random sequence of its own. One machine keeps its single sequence, and so its draws.
 
 | chain, on two busy cores | all nodes | one host's | a load host's |
@@ -73,6 +79,9 @@ A real run ends once it has lost 5% of the requests of the 10 s before its trigg
 and the live counts need not be exact. An orderly stop was rejected: the losses are known only a timeout later, when faults may have begun, and
 cancelling those takes agreements over the network that may be the cause. The processes are killed, and the checker reads what they wrote.
 
+The first version also ended runs that lost a host before their planned trigger. But that loss is a trigger of its own, and such a run is valid.
+So the end now waits until every host has reported after the losses.
+
 The checker names the resource, so that `check` says the same. Network samples were added for it. With 30% of a bridge's packets dropped, a run ended at 7 s and named the network, at 14% retransmissions.
 
 Two more limits bound a run. An outage prolongs it only up to 60 s after its planned end, and the steps after the load get a minute plus one to three times the load's length.
@@ -88,4 +97,3 @@ Fourteen hosts lost a zone at 11 s, and another host at 35 s.
 ## Scaling and joining under load
 
 A run on three node hosts and a load host, at 4,500 requests/s on six cores, doubled each of the three tiers and halved it again. It was valid, kept every promise, and lost none of 385,060 requests.
-JOINING
