@@ -65,7 +65,7 @@ enum JvmProfile {
   HIGH_RATE_GENERATOR(
       "-XX:+UseG1GC -Xmn6m -XX:MaxTenuringThreshold=0 -XX:ParallelGCThreads=1"
           + " -XX:MaxGCPauseMillis=10 -XX:G1MixedGCCountTarget=64"
-          + " -XX:+UseTransparentHugePages -XX:MinHeapFreeRatio=0"
+          + " -XX:+UseTransparentHugePages -XX:MinHeapFreeRatio=0 -XX:GCTimeRatio=1"
           + " -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0"),
 
   /**

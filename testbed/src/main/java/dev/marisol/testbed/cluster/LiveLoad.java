@@ -78,10 +78,7 @@ public final class LiveLoad {
                     cluster,
                     scenario.topology(),
                     scaler::hasNode,
-                    new WarmUpPlan(
-                            scenario.workload().rateProfile().getMaxRate(),
-                            group::sumCpuNanos,
-                            load::sumSkippedCounts)
+                    new WarmUpPlan(scenario, group::sumCpuNanos, load::sumSkippedCounts)
                         .listSteps(controls)));
   }
 

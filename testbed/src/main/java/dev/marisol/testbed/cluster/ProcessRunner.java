@@ -234,11 +234,7 @@ public final class ProcessRunner implements ChainRunner {
         var unused = load.getEndNanos().thenAccept(watchdog::limitFinalSteps);
       }
       List<WarmUpStep> warmUpSteps =
-          new WarmUpPlan(
-                  scenario.workload().rateProfile().getMaxRate(),
-                  group::sumCpuNanos,
-                  load::sumSkippedCounts)
-              .listSteps(controls);
+          new WarmUpPlan(scenario, group::sumCpuNanos, load::sumSkippedCounts).listSteps(controls);
       runSequence(
           context,
           new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),

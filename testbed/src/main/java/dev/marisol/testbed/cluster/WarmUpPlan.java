@@ -4,6 +4,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.load.WarmUpLoad.Riders;
 import dev.marisol.testbed.phase.WarmUpStep;
+import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,9 @@ final class WarmUpPlan {
   /** With the default timeouts, the riders' last retries begin and the sockets fill by then. */
   private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(5);
 
+  /** With the default delay, the refreshes of the first failed requests are retried by then. */
+  private static final Duration REFRESHED_COLLAPSE_DURATION = Duration.ofSeconds(11);
+
   private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
@@ -40,7 +44,10 @@ final class WarmUpPlan {
   /** A pass that takes less than this share of the previous one's CPU was still compiling. */
   private static final double MIN_SETTLED_RATIO = 0.93;
 
+  /** The highest rate of the scenario's profile. */
   private final double requestRate;
+
+  private final boolean hasRefreshes;
   private final LongSupplier cpuNanos;
   private final LongSupplier skippedCount;
   private final long startNanos = System.nanoTime();
@@ -53,12 +60,14 @@ final class WarmUpPlan {
   /**
    * Creates a plan that starts now.
    *
-   * @param requestRate the highest rate of the scenario's profile
    * @param cpuNanos the total CPU time of this host's processes
    * @param skippedCount the arrivals that this host's generators have skipped so far
    */
-  WarmUpPlan(double requestRate, LongSupplier cpuNanos, LongSupplier skippedCount) {
-    this.requestRate = requestRate;
+  WarmUpPlan(Scenario scenario, LongSupplier cpuNanos, LongSupplier skippedCount) {
+    requestRate = scenario.workload().rateProfile().getMaxRate();
+    hasRefreshes =
+        scenario.workload().populations().stream()
+            .anyMatch(population -> population.refreshCount() > 0);
     this.cpuNanos = cpuNanos;
     this.skippedCount = skippedCount;
     previousCpuNanos = cpuNanos.getAsLong();
@@ -84,8 +93,8 @@ final class WarmUpPlan {
     }
     if (includesCollapse) {
       // Compiles the paths of a collapse, and grows the tables and heaps to its size.
-      steps.add(
-          createSingleStep(createLoad(1, COLLAPSE_DURATION, Riders.UNCHANGED), COLLAPSE_SLOWDOWN));
+      Duration duration = hasRefreshes ? REFRESHED_COLLAPSE_DURATION : COLLAPSE_DURATION;
+      steps.add(createSingleStep(createLoad(1, duration, Riders.COLLAPSING), COLLAPSE_SLOWDOWN));
       steps.add(createRisingStep(0.3));
     }
     steps.add(new WarmUpStep(fullLoad, FAST, () -> isUnsettled(fullLoad)));

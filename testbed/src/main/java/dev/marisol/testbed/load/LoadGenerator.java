@@ -132,7 +132,9 @@ public final class LoadGenerator {
             sources,
             load,
             LoadSeeds.getWarmUpSeed(scenario, warmUpCount),
-            MAX_WARM_UP_JOURNEY_DURATION,
+            warmUp.riders() == WarmUpLoad.Riders.COLLAPSING
+                ? scenario.workload().getMaxJourneyDuration()
+                : MAX_WARM_UP_JOURNEY_DURATION,
             script.canSkipSteps() ? EarlyStarts.RESUMED : EarlyStarts.OMITTED);
     long originNanos = loop.nanoTime();
     LoadPeriod period =

@@ -8,7 +8,11 @@ package dev.marisol.testbed.load;
 public record WarmUpLoad(double rateFactor, long durationNanos, Riders riders) {
   /** How the riders of the period differ from those of the scenario. */
   public enum Riders {
+    /** The scenario's riders, with shorter think times. */
     UNCHANGED,
+
+    /** They keep their think times, since short journeys would all end early in a collapse. */
+    COLLAPSING,
 
     /**
      * An arrival is skipped while many requests are open, so that code which is not yet compiled
