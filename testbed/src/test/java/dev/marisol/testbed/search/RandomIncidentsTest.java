@@ -105,7 +105,9 @@ class RandomIncidentsTest {
                         FaultType.COMMAND,
                         FaultType.EXTERNAL,
                         FaultType.CPU_LIMIT,
-                        FaultType.DRAIN)),
+                        FaultType.DRAIN,
+                        FaultType.PACKET_LOSS,
+                        FaultType.PACKET_LIMIT)),
                 EnumSet.of(FaultPattern.INDEPENDENT),
                 directory))
         .allSatisfy(result -> assertThat(result.problems()).isEmpty())
