@@ -93,19 +93,14 @@ final class HeaderList extends HttpHeaders {
     return remove(name).addValid(name, value);
   }
 
-  /** Returns the length of the lines of HTTP/1.1, each with its CRLF. */
-  int countLineBytes() {
+  /** Returns the lines of HTTP/1.1, each with its CRLF. */
+  byte[] encodeLines() {
     int length = partCount / 2 * LINE_OVERHEAD;
     for (int index = 0; index < partCount; index++) {
       length += parts[index].length();
     }
-    return length;
-  }
-
-  /** Writes those lines to {@code lines} from {@code startOffset}, and returns their end. */
-  int encodeLines(byte[] lines, int startOffset) {
-    int offset = startOffset;
-    for (int index = 0; index < partCount; index += 2) {
+    byte[] lines = new byte[length];
+    for (int index = 0, offset = 0; index < partCount; index += 2) {
       offset = copyBytes(parts[index], lines, offset);
       lines[offset++] = ':';
       lines[offset++] = ' ';
@@ -113,11 +108,11 @@ final class HeaderList extends HttpHeaders {
       lines[offset++] = '\r';
       lines[offset++] = '\n';
     }
-    return offset;
+    return lines;
   }
 
   @SuppressWarnings("deprecation") // Each character is one byte of ISO 8859-1.
-  static int copyBytes(CharSequence text, byte[] target, int offset) {
+  private static int copyBytes(CharSequence text, byte[] target, int offset) {
     if (text instanceof AsciiString ascii) {
       ascii.copy(0, target, offset, ascii.length());
     } else {

@@ -6,12 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpMessage;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
@@ -20,14 +18,11 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,24 +40,15 @@ final class Http1Writer<H extends HttpMessage> {
 
   final HttpObjectEncoder<H> encoder;
   private final BiFunction<H, LastHttpContent, FullHttpMessage> joiner;
-  private final ProxyLoop loop;
-  private final Predicate<H> isEncodedVerbatim;
   private final ProxyLoop.DeferredFlush flush;
   private @Nullable ChannelHandlerContext context;
   private @Nullable H heldHead;
   private int copiedBytes;
-  private boolean hasQueuedPart;
-
-  /** Null with TLS, or without epoll. */
-  private @Nullable UnixChannel plainSocket;
 
   private Http1Writer(
       ProxyLoop loop,
       Function<Http1Writer<H>, HttpObjectEncoder<H>> encoderFactory,
-      BiFunction<H, LastHttpContent, FullHttpMessage> joiner,
-      Predicate<H> isEncodedVerbatim) {
-    this.loop = loop;
-    this.isEncodedVerbatim = isEncodedVerbatim;
+      BiFunction<H, LastHttpContent, FullHttpMessage> joiner) {
     this.joiner = joiner;
     flush = loop.new DeferredFlush(this::flushNow);
     encoder = encoderFactory.apply(this);
@@ -96,8 +82,7 @@ final class Http1Writer<H extends HttpMessage> {
                 last.content(),
                 head.headers(),
                 last.trailingHeaders(),
-                /* validateRequestLine= */ false),
-        head -> true);
+                /* validateRequestLine= */ false));
   }
 
   static Http1Writer<HttpResponse> forResponses(ProxyLoop loop, BooleanSupplier isHeadRequest) {
@@ -121,26 +106,18 @@ final class Http1Writer<H extends HttpMessage> {
                 head.status(),
                 last.content(),
                 head.headers(),
-                last.trailingHeaders()),
-        head ->
-            !Responses.isBodiless(head, isHeadRequest.getAsBoolean())
-                && head.status().code() != HttpResponseStatus.RESET_CONTENT.code());
+                last.trailingHeaders()));
   }
 
   /** Must be called once the pipeline has the {@link #encoder}. */
   void attachTo(ChannelPipeline pipeline) {
     context = pipeline.context(encoder);
-    plainSocket =
-        pipeline.channel() instanceof UnixChannel socket && pipeline.get(SslHandler.class) == null
-            ? socket
-            : null;
   }
 
   /** The encoder appends a body to the head's buffer if that has room for it. */
   private void encodeHeaders(HttpHeaders headers, ByteBuf buffer) {
-    HeaderList fields = headers instanceof HeaderList list ? list : HeaderList.copyOf(headers);
-    byte[] lines = new byte[fields.countLineBytes()];
-    fields.encodeLines(lines, 0);
+    byte[] lines =
+        (headers instanceof HeaderList list ? list : HeaderList.copyOf(headers)).encodeLines();
     buffer.ensureWritable(lines.length + "\r\n".length() + copiedBytes).writeBytes(lines);
     copiedBytes = 0;
   }
@@ -154,10 +131,6 @@ final class Http1Writer<H extends HttpMessage> {
     H head = heldHead;
     if (head != null && content instanceof LastHttpContent last) {
       heldHead = null;
-      if (tryWriteDirectly(head, last)) {
-        last.release();
-        return;
-      }
       int length = content.content().readableBytes();
       copiedBytes = length <= MAX_COPIED_BYTES ? length : 0;
       encodePart(joiner.apply(head, last));
@@ -168,20 +141,8 @@ final class Http1Writer<H extends HttpMessage> {
     flush.request();
   }
 
-  /** The encoder has to frame chunks, and to drop the body that some responses must not have. */
-  private boolean tryWriteDirectly(H head, LastHttpContent last) {
-    return plainSocket != null
-        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)
-        && isEncodedVerbatim.test(head)
-        && loop.directWriter.tryWrite(plainSocket, head, last.content());
-  }
-
   void flushNow() {
-    if (heldHead == null && !hasQueuedPart) {
-      return;
-    }
     encodeHeldHead();
-    hasQueuedPart = false;
     Objects.requireNonNull(context).flush();
   }
 
@@ -196,7 +157,6 @@ final class Http1Writer<H extends HttpMessage> {
   /** Calls the encoder directly, since each handler that a write passes is a cache miss. */
   private void encodePart(HttpObject part) {
     ChannelHandlerContext encoderContext = Objects.requireNonNull(context);
-    hasQueuedPart = true;
     try {
       encoder.write(encoderContext, part, encoderContext.voidPromise());
     } catch (Exception failure) {

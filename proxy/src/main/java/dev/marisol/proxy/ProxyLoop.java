@@ -31,7 +31,6 @@ final class ProxyLoop {
   final EventLoop eventLoop;
   final ProxyControls controls;
   final LagCompensator lagCompensator;
-  final DirectWriter directWriter = new DirectWriter();
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
   private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
