@@ -1,0 +1,37 @@
+# The proxy's speed and its own overload, second round
+
+## Problem
+
+The proxy served 0.85 of HAProxy's requests per core over HTTP/1.1, where the target was 1, and 0.65 over HTTP/2, where it was 2. Its goodput at five times its capacity was not proven. See [proxy.md](proxy.md) for the roofline.
+
+## Speed
+
+Both profiles are flat: no method has 3% over HTTP/1.1, or 5% over HTTP/2. The kernel has 63% and 12%. Netty's output path was the largest part that needs no parser, so I tried to bypass it.
+
+These are medians of µs of CPU per request, in three series of 7 to 11 rounds. The first two alternate the servers on one core, and the third runs them on it at once. One server's rounds range over ±20%.
+
+| version | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| HAProxy | 32.7, 27.9, 41.5 | 8.2, 10.3, 14.6 |
+| Before | 36.7, 32.4, 46.1 | 12.0, 16.4, 21.7 |
+| Each small HTTP/1.1 message written straight to its socket | 34.6, 35.2, 51.6 | |
+| The same, at the end of the iteration | not run, 34.5, 55.5 | |
+| **HTTP/2 frames joined in one buffer** | | 11.1, 15.7, 18.1 |
+
+**I committed the direct write after the first series, which was a mistake.** The next two did not confirm it, and it is removed again. It is in the commit "Write the proxy's small messages with fewer buffers".
+Joining frames gained 4% to 17% in all three, and stays.
+
+Both targets are still missed. Twice HAProxy over HTTP/2 leaves 4 to 5 µs, and Netty's HPACK, stream table and flow control take more than that. It needs a codec of our own that passes header blocks on undecoded where it can.
+
+## Five times its capacity
+
+The first test gave the proxy a tenth of a core, which its compiler had to share. With only the event loop on that tenth, three runs kept 84%, 53% and 74% of the best closed-loop rate, and HAProxy 55%, 48% and 40% of its own.
+That exaggerates the cost of accepting: a loop takes 16 connections in each iteration, whatever its speed. The test now gives it half a core, and offers the load from four clients.
+
+Three such runs answered 3,753, 14,987 and 12,938 requests/s, beside HAProxy's 8,407, 7,111 and 9,439. In the first, **the gate took the loop's lag for a slow upstream and refused 87,396 requests**. Reading the code gave three gaps in `LagCompensator`:
+
+- It counted flush tasks as iterations, and several can run between two polls once the gate hands out decisions as tasks. The flush is now the loop's tail task.
+- A request that needs a new connection takes further iterations, and may wait for the pool's limit of 128 connects. Both are now paused. The connect itself is not, since a server with a short accept queue shows its overload only there.
+- A permit that the gate granted on another thread waited for the loop unpaused.
+
+Bursts of h2load at a starved proxy did not separate the versions: the old one shed in 1 of 20, and the new one in 0 of 12.
