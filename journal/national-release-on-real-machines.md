@@ -40,3 +40,26 @@ The safety promises held in every run that was read back.
 ## The second cluster
 
 The three causes were then changed: the shedding under steal time, the preload, and the generators' count and collector. None of them shows at full size on one machine, so the same questions went to the same 18 machines.
+These had more steal time: 1.3 cores a host on average, and over 3 on three hosts. All runs are of d2ebc8b5, with the store 72% busy.
+
+| incident | controls | verdict | lost requests (bookings) | cause |
+|---|---|---|--:|---|
+| A third of the caches restart | off | `invalid` | | One shard collapsed 6 s into the run, with no fault |
+| The same | on | `recovered`; `shed_latency` fails | 66,707 (670) of 158 million | The shard whose leader's host had 3.2 cores of steal time was full from the fault on. Most late refusals came from gateways on two such hosts |
+| A zone is cut off for good | on | `invalid` | 3.4 million (4,635) of 140 million | A generator's host had 3 cores of steal time, and goodput was 94% before the fault. From 17 s after the fault on, it was 100% |
+
+- **The start is steady:** the hit ratio is 94.0% to 94.1% in the first second, against 94.4% later.
+- **Gateways still shed on the worst hosts,** but 2% and 13% of their requests at 3.1 and 3.2 cores of steal time, against 21% to 25% at 2.8. They are 60% to 67% busy there.
+- **The verdict came 28 s after the load,** but 78 s in the last run, where one host checked millions of late failures.
+
+## Answers so far
+
+Controls on carry the load and recover, and packets are far below the target. No pair of runs has both verdicts valid, `shed_latency` has never held, and the zone's loss has not been measured apart from the steal time.
+The scenario's store is now 68% busy, the only load at which controls off were healthy until the fault.
+
+Ideas that are left:
+
+- Give the generators twice the hosts, and record each host's steal time, so that an invalid run names it.
+- A leader whose host stalls keeps its role. Its timed stage loses capacity, which its followers cannot see.
+- A loop's learned share of the CPU falls with each stall, even if the stalls do not depend on its use.
+- 3.3 million requests/s, 228 nodes, uncooperative riders and a second lost machine have not been run.

@@ -14,11 +14,11 @@ journeys:
   buy:
     - {request: availability, repeat: 4, think_time: {min: 4s, max: 7.5s}}
     - {request: booking}
-# The pools and the cache keep the totals of the scaled default, and the store is 80% busy.
+# The pools and the cache keep the totals of the scaled default, and the store is 68% busy.
 gateway: {max_concurrency: 21845}
 booking: {max_concurrency: 171}
 cache: {max_entries: 133333}
-store: {capacity: 3050}
+store: {capacity: 3600}
 faults:
   - {at: 20s, type: restart, target: [cache-0, cache-3, cache-6, cache-9], duration: 5s}
 expect: {controls_off: collapsed, controls_on: recovered}

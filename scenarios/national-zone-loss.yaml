@@ -18,7 +18,7 @@ gateway: {max_concurrency: 21845}
 booking: {max_concurrency: 171}
 cache: {max_entries: 133333}
 # A rebuilt replica would still be cut off, since the fault follows its name.
-store: {capacity: 3050, repair_delay: 5m}
+store: {capacity: 3600, repair_delay: 5m}
 faults:
   # These are the nodes that --hosts puts in the third of three equal zones.
   - at: 20s
