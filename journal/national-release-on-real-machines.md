@@ -59,7 +59,7 @@ The scenario's store is now 68% busy, the only load at which controls off were h
 
 Ideas that are left:
 
-- Give the generators twice the hosts, and record each host's steal time, so that an invalid run names it.
+- Give the generators twice the hosts. A run whose generator lags now names its host's steal time.
 - A leader whose host stalls keeps its role. Its timed stage loses capacity, which its followers cannot see.
 - A loop's learned share of the CPU falls with each stall, even if the stalls do not depend on its use.
 - 3.3 million requests/s, 228 nodes, uncooperative riders and a second lost machine have not been run.

@@ -103,7 +103,7 @@ public final class RunChecker {
     if (!logs.stream().allMatch(EventLog::isVerifiable)) {
       invalidReasons.addAll(UnverifiedLogCheck.findProblems(events, history.traffic));
     }
-    invalidReasons.addAll(history.generators.findProblems());
+    invalidReasons.addAll(history.generators.findProblems(events));
     invalidReasons.addAll(ValidityCheck.findProblems(events, history.welcome.total()));
     ServiceCheck service = new ServiceCheck(events, history.kinds);
     PopulationCheck populations = new PopulationCheck(events, history.populations.getAll());

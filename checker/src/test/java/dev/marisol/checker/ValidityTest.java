@@ -52,6 +52,14 @@ class ValidityTest extends RunTest {
   }
 
   @Test
+  void namesTheStealTimeDuringALag() {
+    run.addRequest(15_000).addRead(15_251, 15_252, Outcome.AVAILABILITY, 0);
+    run.addEvent(new Event.StealSample(12 * SECOND, 0.9));
+    run.addEvent(new Event.StealSample(16 * SECOND, 0.4));
+    assertInvalid(run.checkRun(), "the hypervisor took 40% of the CPU of host 0 then");
+  }
+
+  @Test
   void rejectsGeneratorThatOftenLags() {
     for (long time = 15_000; time < 15_100; time++) {
       run.addRequest(time).addRead(time + 51, time + 52, Outcome.AVAILABILITY, 0);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.SampleCopied.class, name = "sample_copied"),
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
+  @JsonSubTypes.Type(value = Event.StealSample.class, name = "steal_sample"),
   @JsonSubTypes.Type(value = Event.NetworkSample.class, name = "network_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
   @JsonSubTypes.Type(value = Event.HostLost.class, name = "host_lost"),
@@ -152,6 +153,13 @@ public sealed interface Event {
    */
   record HostSample(long timeNanos, double cpuUtilization, long availableMemoryBytes)
       implements Event {}
+
+  /**
+   * Follows a {@link HostSample} of a virtual machine whose hypervisor withheld much of its CPU.
+   *
+   * @param stolenShare the steal time's share of the usable cores since the previous sample
+   */
+  record StealSample(long timeNanos, double stolenShare) implements Event {}
 
   /**
    * The traffic of this host since the previous sample, about once a second. Absent in a

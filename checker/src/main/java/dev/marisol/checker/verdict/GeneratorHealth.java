@@ -112,20 +112,45 @@ public final class GeneratorHealth {
   }
 
   /** Returns the reasons for which the generators make the run invalid. */
-  public List<String> findProblems() {
+  public List<String> findProblems(RunEvents events) {
     List<String> problems = new ArrayList<>();
     if (maxLagNanos > MAX_LAG_NANOS || laggingCount > MAX_LAGGING_SHARE * firstAttemptCount) {
       problems.add(
           String.format(
               Locale.ROOT,
-              "a generator fell behind by %s at %s; %,d requests were sent over 50 ms late",
+              "a generator fell behind by %s at %s; %,d requests were sent over 50 ms late%s",
               Nanos.formatDuration(maxLagNanos),
               Nanos.formatTime(maxLagTimeNanos),
-              laggingCount));
+              laggingCount,
+              describeStealTime(events)));
     }
     if (socketErrorCount > 0) {
       problems.add("a generator's host ran out of sockets for " + socketErrorCount + " attempts");
     }
     return problems;
+  }
+
+  /** Names the generator host with the most steal time around the longest lag, if any had some. */
+  private String describeStealTime(RunEvents events) {
+    String description = "";
+    double maxShare = 0;
+    for (RunEvents.Host host : events.hosts()) {
+      for (Event.StealSample sample : host.findEvents(Event.StealSample.class)) {
+        long offsetNanos = sample.timeNanos() - maxLagTimeNanos;
+        if (sample.stolenShare() > maxShare
+            && offsetNanos >= 0
+            && offsetNanos <= maxLagNanos + Nanos.SECOND
+            && !host.findEvents(Event.HistoryClosed.class).isEmpty()) {
+          maxShare = sample.stolenShare();
+          description =
+              String.format(
+                  Locale.ROOT,
+                  "; the hypervisor took %.0f%% of the CPU of host %d then",
+                  100 * maxShare,
+                  host.index());
+        }
+      }
+    }
+    return description;
   }
 }

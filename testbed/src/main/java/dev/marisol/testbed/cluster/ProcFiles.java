@@ -18,7 +18,7 @@ final class ProcFiles {
   private static final long NANOS_PER_TICK = 10_000_000;
 
   /** Cumulative CPU time of some cores. Time stolen by a hypervisor counts as busy. */
-  record CpuTimes(long busyNanos, long totalNanos) {}
+  record CpuTimes(long busyNanos, long stolenNanos, long totalNanos) {}
 
   /** Cumulative counts of this network namespace; see {@code Event.NetworkSample}. */
   record NetworkCounts(
@@ -73,6 +73,7 @@ final class ProcFiles {
 
   static CpuTimes parseCpuTimes(List<String> statLines, BitSet allowedCores) {
     long idleTicks = 0;
+    long stolenTicks = 0;
     long totalTicks = 0;
     for (String line : statLines) {
       List<String> fields = List.of(line.split(" +", -1));
@@ -80,10 +81,14 @@ final class ProcFiles {
       if (name.matches("cpu[0-9]+") && allowedCores.get(Integer.parseInt(name.substring(3)))) {
         // user, nice, system, idle, iowait, irq, softirq, steal
         idleTicks += fields.subList(4, 6).stream().mapToLong(Long::parseLong).sum();
+        stolenTicks += Long.parseLong(fields.get(8));
         totalTicks += fields.subList(1, 9).stream().mapToLong(Long::parseLong).sum();
       }
     }
-    return new CpuTimes((totalTicks - idleTicks) * NANOS_PER_TICK, totalTicks * NANOS_PER_TICK);
+    return new CpuTimes(
+        (totalTicks - idleTicks) * NANOS_PER_TICK,
+        stolenTicks * NANOS_PER_TICK,
+        totalTicks * NANOS_PER_TICK);
   }
 
   static NetworkCounts readNetworkCounts() throws IOException {

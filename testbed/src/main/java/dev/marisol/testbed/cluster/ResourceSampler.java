@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  */
 final class ResourceSampler {
   private static final long INTERVAL_MILLIS = 1000;
+  private static final double MIN_STOLEN_SHARE = 0.1;
 
   private final ProcessGroup group;
   private final Supplier<Map<Integer, Long>> pidsByNode;
@@ -29,11 +30,14 @@ final class ResourceSampler {
       pidsByNode.get().forEach(this::sampleProcess);
       Thread.sleep(INTERVAL_MILLIS);
       ProcFiles.CpuTimes current = ProcFiles.readCpuTimes();
-      double utilization =
-          (double) (current.busyNanos() - previous.busyNanos())
-              / (double) Math.max(1, current.totalNanos() - previous.totalNanos());
+      double totalNanos = (double) Math.max(1, current.totalNanos() - previous.totalNanos());
+      double utilization = (double) (current.busyNanos() - previous.busyNanos()) / totalNanos;
+      double stolenShare = (double) (current.stolenNanos() - previous.stolenNanos()) / totalNanos;
       long availableBytes = ProcFiles.readAvailableMemoryBytes();
       recordEvent(time -> new Event.HostSample(time, Math.min(1, utilization), availableBytes));
+      if (stolenShare >= MIN_STOLEN_SHARE) {
+        recordEvent(time -> new Event.StealSample(time, stolenShare));
+      }
       previous = current;
       network = sampleNetwork(network);
     }

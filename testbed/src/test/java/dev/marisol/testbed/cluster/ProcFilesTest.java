@@ -48,6 +48,6 @@ class ProcFilesTest {
             "cpu1 1 2 3 40 50 6 7 8 1 0",
             "ctxt 5");
     assertThat(ProcFiles.parseCpuTimes(statLines, ProcFiles.parseCoreList("1")))
-        .isEqualTo(new ProcFiles.CpuTimes(270_000_000, 1_170_000_000));
+        .isEqualTo(new ProcFiles.CpuTimes(270_000_000, 80_000_000, 1_170_000_000));
   }
 }
