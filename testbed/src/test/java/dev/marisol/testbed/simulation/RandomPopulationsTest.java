@@ -51,17 +51,18 @@ class RandomPopulationsTest {
             drawChoice(random, "0ms", "200ms"));
   }
 
-  /** Few seats make trains sell out. Every think time is under the time of the first fault. */
+  /** Few seats make trains sell out. With the short TTL no run outlasts {@code duration}, after which its end would follow the confirmed end of its faults, and differ between control sets. */
   private static Scenario drawScenario(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     String yaml =
         """
         seed: %d
-        duration: 20s
+        duration: 24s
         recovery_window: 2s
         topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
         inventory: {trains: 20, days: 10, seats: 20}
         workload: {rate: 300}
+        cache: {ttl: 3s}
         store: {capacity: 500}
         populations: [%s, %s]
         journeys:
