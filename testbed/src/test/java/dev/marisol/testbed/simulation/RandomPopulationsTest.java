@@ -51,7 +51,10 @@ class RandomPopulationsTest {
             drawChoice(random, "0ms", "200ms"));
   }
 
-  /** Few seats make trains sell out. With the short TTL no run outlasts {@code duration}, after which its end would follow the confirmed end of its faults, and differ between control sets. */
+  /**
+   * Few seats make trains sell out. With the short TTL no run outlasts {@code duration}, after
+   * which its end would follow the confirmed end of its faults, and differ between control sets.
+   */
   private static Scenario drawScenario(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     String yaml =
