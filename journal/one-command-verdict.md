@@ -35,7 +35,7 @@ The check took 18 to 26 s. The read-back took 22 to 29 s, or in the collapse 10 
 
 | cause | change | effect alone |
 |---|---|---|
-| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | Not measured |
+| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | Not measured on the machines. By Little's law, 7,600 bookings a generator at 20 ms take 1.2 s, not 22 |
 | Each failed attempt was judged along the path through every booking node, for every fault. A zone that never returns keeps that up to the end | A failure that is outside every fault's detection time can be excused only by a silent gateway | A simulated collapse of 228 nodes with a third paused: 27.6 s to 9.1 s, with the same `result.json` |
 | A cache miss for each request's key count, and a stream for each journey | Batches of 256 additions | One generator's 4.9 million requests: 9.0, 8.6 and 10.1 s to 6.7, 7.9 and 9.6 s |
 | Misses of the TLB, as a guess | Transparent huge pages | 9.6 s to 10.4 s, in one run; not kept |
@@ -97,3 +97,7 @@ Fourteen hosts lost a zone at 11 s, and another host at 35 s.
 ## Scaling and joining under load
 
 A run on three node hosts and a load host, at 4,500 requests/s on six cores, doubled each of the three tiers and halved it again. It was valid, kept every promise, and lost none of 385,060 requests.
+An earlier attempt was `degraded`, with 30,263 connection errors: a new HTTP/2 extension frame, sent only between hosts, had its type sign-extended into the length. No test on one machine sent it.
+
+A fourth host joined three of `up` under 1,350 requests/s, on two shared cores. It took a node of each tier and then a replica, and goodput was 100% in every second with requests.
+Three seconds of the first change had none, since the built-in load restarts its generator to learn the new host's addresses.
