@@ -8,7 +8,7 @@ gateway surveyed them all.
 
 ## Roofline
 
-A connection with steady traffic sends one packet each way per write interval, whatever it carries. With the [paced](write-pacing.md) interval of 3.5 ms, which the 2 ms polls round up to 4 ms, that is
+A connection with steady traffic sends one packet each way per write interval, whatever it carries. With the paced interval of 3.5 ms, which the 2 ms polls round up to 4 ms, that is
 500 packets/s. So 0.3 packets per request at 1.65 million requests/s allow **990 busy connections in the whole chain**.
 
 | busy connections of 72/72/48/12 shards and 33 generators | all to all | cells of 6 | cells of 3 |
@@ -46,17 +46,33 @@ Routing by key is what a load balancer that hashes the URL does. A rider needs o
 | Nodes keep their even ranges, and one on a boundary serves two cells | No count has to divide, and no node is idle or doubly loaded |
 | The boundaries follow the initial topology, not the membership | Scaling the booking tier would otherwise shift every gateway's keys, and empty the edge caches when the tier is busiest |
 | One hash picks the cell, the nodes and the shard (`contiguous`) | A booking node needs one or two shards. `aligned` would give 16 cache nodes on 5 shards loads of 3 to 4 |
-| An edge cache is divided by the cell count | It sees fewer keys, and its old size would be a gain of the routing. The hit ratio is 92.0% with 1, 4 and 12 cells |
+| An edge cache is divided by the cell count | It sees fewer keys, and its old size would be a gain of the routing. The store is 79.9% and 80.2% busy with one cell and with four. Booking nodes get 42% and 36% of the requests, probably because 6 gateways refresh a key instead of 24 |
 | Each cell has four relays, and a node follows only its cells' shards | An entry of another shard is served only for its own age, as without a feed |
 | The survey is a tree with four children | Sampling one cell would miss the busiest node |
 | A generator gets the keys of a group in one cell, draws the whole group, and drops the rest | The arrivals are the same for any cell and generator count. Exact sampling would need a table of all keys for each change of the mix |
 | A rider's fourth gateway, and its retry after a local shed, are in an adjacent cell | Any cell would connect everything to everything in an overload of all gateways |
 
-A chain with under 12 gateways or booking nodes is one cell. Its draws are unchanged: 120 stored incidents gave the same results to the request.
+A chain with under 12 gateways or booking nodes is one cell. Its draws are unchanged: 112 stored incidents gave the same results to the request.
 
 ## Results
 
-@RESULTS@
+### At 1.65 million requests/s
+
+A connection's packets depend only on its own traffic, so two cells at 275,000 requests/s stand for twelve at 1.65 million. These are single runs of `benchmarks/packet-cost` with three hosts on 12 cores, and count loopback packets too.
+
+| 12/12/8/2 shards | packets per request | between the three hosts |
+|---|--:|--:|
+| Two cells, controls on | No figure: a generator fell behind on the busy machine | |
+| Two cells, controls off | 0.52 | 0.30 |
+| Four cells, controls on | 0.27 | 0.15 |
+
+Only connections between hosts are paced. On 36 hosts nearly all are, which gives 1.5 times the last column: 0.45 and 0.23. So cells of six with controls on remain an estimate, between the roofline's 0.27 and 0.45.
+
+### A thousand nodes
+
+A third of 93/186/373/116 shards took 10.5 cores at 15,000 requests/s, and 9.6 at 6,000. I had expected the cost to follow the rate. But an idle replica wakes 130 times a second and takes 0.027 cores, and an idle booking node
+probes its eight shards, so the whole chain takes about 16 cores without any load. A request then wakes five processes, none of which has enough traffic to batch. So `thousand-nodes` runs at 9,000 requests/s.
+Its shards serve 43 queries/s each. A tenfold slowdown of such shards broke `shed_latency` in the simulation, and a fivefold one no longer overloads them, so its trigger cuts the cache tier off.
 
 ### What faults cost
 
@@ -88,6 +104,7 @@ the safety promises.
 
 ## Left
 
+- The keys' skew now reaches the gateways: their loads are within 9% of the mean, and were within 3%.
 - A key can use the gateways of three cells. More of a large chain's capacity for one key would need a reply that says that the key is hot.
 - A resize moves the fewest keys, so it cuts slices from every cell. After a tier shrinks, the nodes that call the former nodes' range have peers everywhere. Contiguous ranges would move about half of all keys.
 - Connections that a failover opened stay open, although silent.
