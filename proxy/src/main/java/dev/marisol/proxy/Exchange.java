@@ -111,7 +111,7 @@ final class Exchange extends LoopMember implements RequestHandler {
         controls.clientGate.admitRequest(
             headers.readClientId(controls.settings.clients().identity()),
             controls.clientGate.room() == null ? null : headers.readTicket(),
-            context.priority());
+            context);
     context = context.withPriority(clientDecision.getPriority());
     WaitingRoom.Wait wait = clientDecision.getWait();
     if (wait != null) {

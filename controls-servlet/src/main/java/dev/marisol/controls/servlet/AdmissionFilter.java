@@ -190,7 +190,7 @@ public final class AdmissionFilter extends HttpFilter {
             && gate.getMode() == Mode.ENFORCE
             && request.getDispatcherType() == DispatcherType.REQUEST;
     ClientGate.Decision client =
-        (appliesClients ? clients : ClientPolicy.NONE).admitRequest(request, context.priority());
+        (appliesClients ? clients : ClientPolicy.NONE).admitRequest(request, context);
     if (trySendWait(request, response, client.getWait())) {
       return;
     }

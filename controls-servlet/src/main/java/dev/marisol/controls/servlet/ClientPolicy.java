@@ -1,6 +1,6 @@
 package dev.marisol.controls.servlet;
 
-import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.fairness.ClientGate;
 import dev.marisol.controls.fairness.ClientIdentity;
 import dev.marisol.controls.fairness.ClientIds;
@@ -13,12 +13,12 @@ record ClientPolicy(ClientGate gate, ClientIdentity identity) {
   static final ClientPolicy NONE =
       new ClientPolicy(new ClientGate(null, null), ClientIdentity.ADDRESS);
 
-  ClientGate.Decision admitRequest(HttpServletRequest request, Priority priority) {
+  ClientGate.Decision admitRequest(HttpServletRequest request, RequestContext context) {
     return gate.admitRequest(
         equals(NONE)
             ? ClientIds.ANONYMOUS
             : identity.readClientId(request::getHeader, request.getRemoteAddr()),
         gate.room() == null ? null : TicketHeaders.readTicket(request::getHeader),
-        priority);
+        context);
   }
 }

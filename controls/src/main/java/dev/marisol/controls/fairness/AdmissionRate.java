@@ -10,13 +10,13 @@ package dev.marisol.controls.fairness;
  * <p>The capacity is the rate of answers while requests are shed or queue, and otherwise grows ever
  * faster. The backlog is the queue delay plus the shed clients, who return once a second, in
  * seconds of that capacity. For example, with 1,000 answers/s, 4 answers per client and 500
- * sheds/s, the rate is {@code 0.97 * 250 * (1 - 0.5 / 5)}, or 218 clients/s. Not thread-safe.
+ * sheds/s, the rate is {@code 0.97 * 250 * (1 - 0.5 / 12)}, or 232 clients/s. Not thread-safe.
  */
 final class AdmissionRate {
   /**
    * A client's requests follow its admission by seconds, so a faster correction would oscillate.
    */
-  private static final double DRAIN_SECONDS = 5;
+  private static final double DRAIN_SECONDS = 12;
 
   /** Leaves room for random arrivals. */
   private static final double TARGET_UTILIZATION = 0.97;
@@ -49,7 +49,7 @@ final class AdmissionRate {
   private static final double MAX_GROWTH = 0.25;
 
   /** The capacity grows only up to this multiple of the answers, since more would be untested. */
-  private static final double MAX_HEADROOM = 1.5;
+  private static final double MAX_HEADROOM = 1.15;
 
   private int answerCount;
   private int shedCount;

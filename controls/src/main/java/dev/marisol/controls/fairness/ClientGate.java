@@ -2,6 +2,7 @@ package dev.marisol.controls.fairness;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * admission control. Thread-safe.
  *
  * <pre>{@code
- * ClientGate.Decision decision = clients.admitRequest(clientId, ticket, Priority.NORMAL);
+ * ClientGate.Decision decision = clients.admitRequest(clientId, ticket, context);
  * if (decision.getWait() != null) return sendWait(decision.getWait());
  * try (Permit permit = gate.acquire(new AdmissionRequest(context.withPriority(decision.getPriority())))) {
  *   if (!permit.isGranted()) return sendWaitOrShed(decision.recordShed(context.deadline()));
@@ -26,16 +27,20 @@ public record ClientGate(@Nullable ClientRanker ranker, @Nullable WaitingRoom ro
    * Counts a request, and decides on it. An exempt request is neither ranked nor made to wait.
    *
    * @param ticket the latest that the client has received, if any
-   * @param priority what the request would have without this gate
+   * @param context has the priority that the request would have without this gate
    */
-  public Decision admitRequest(long clientId, @Nullable CharSequence ticket, Priority priority) {
+  public Decision admitRequest(
+      long clientId, @Nullable CharSequence ticket, RequestContext context) {
+    Priority priority = context.priority();
     Priority ranked = ranker == null ? priority : ranker.rankRequest(clientId, priority);
     WaitingRoom requestRoom = priority.equals(Priority.EXEMPT) ? null : room;
     return new Decision(
         clientId,
         ranked,
         requestRoom,
-        requestRoom == null ? null : requestRoom.findWait(clientId, ticket, ranked));
+        requestRoom == null
+            ? null
+            : requestRoom.findWait(clientId, ticket, ranked, context.isRetry()));
   }
 
   /** The decision on one request. If it has no wait, report its answer or its shed. */

@@ -124,13 +124,18 @@ public final class WaitingRoom {
    *
    * @param ticketText a forged or expired ticket, or that of another client, counts as none
    * @param priority the ticket of a demoted client delays nobody, however often it is presented
+   * @param isRetry a retry or hedge admits no client in an overload. Its first attempt is at
+   *     another server, whose delay would otherwise use up the tokens of this one
    */
   synchronized @Nullable Wait findWait(
-      long clientId, @Nullable CharSequence ticketText, Priority priority) {
+      long clientId, @Nullable CharSequence ticketText, Priority priority, boolean isRetry) {
     long nowNanos = advanceTime();
     if (admittedClients.getIdleNanos(clientId, nowNanos) > MILLISECONDS.toNanos(SESSION_MILLIS)) {
       Ticket ticket = findValidTicket(ticketText, clientId);
       if (ticket == null || ticket.arrivalMillis() != ADMITTED_MILLIS) {
+        if (isRetry && isOverloaded()) {
+          return deferClient(clientId, ticket);
+        }
         Wait wait =
             ticket == null
                 ? findWaitOfArrival(clientId)
@@ -193,10 +198,18 @@ public final class WaitingRoom {
     if (!isOverloaded() || (!hasWaitingClients() && tryTakeToken(0))) {
       return null;
     }
+    return deferClient(clientId, null);
+  }
+
+  /** Returns the wait of a client that keeps {@code ticket}, or else gets its first one. */
+  private Wait deferClient(long clientId, @Nullable Ticket ticket) {
     long nowMillis = wallClock.millis();
-    long admissionMillis = estimateAdmissionMillis(nowMillis, nowMillis);
+    long arrivalMillis = ticket == null ? nowMillis : ticket.arrivalMillis();
+    long admissionMillis = estimateAdmissionMillis(arrivalMillis, nowMillis);
     return createWait(
-        clientId, new Ticket(nowMillis, admissionMillis, /* isCounted= */ false), nowMillis);
+        clientId,
+        new Ticket(arrivalMillis, admissionMillis, ticket != null && ticket.isCounted()),
+        nowMillis);
   }
 
   private @Nullable Wait findWaitOfTicket(long clientId, Ticket ticket, Priority priority) {

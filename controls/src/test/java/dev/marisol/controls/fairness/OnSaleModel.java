@@ -70,7 +70,7 @@ final class OnSaleModel {
       boolean isBooking = stepIndex == shape.readCount;
       Priority priority = isBooking ? Priority.CRITICAL : Priority.NORMAL;
       Deadline deadline = clock.createDeadline(Duration.ofSeconds(1));
-      WaitingRoom.Wait wait = room.findWait(id, ticket, priority);
+      WaitingRoom.Wait wait = room.findWait(id, ticket, priority, /* isRetry= */ false);
       double cost = isBooking ? 1 : shape.readCost;
       if (wait == null && cost > 0 && idleAtSeconds - getSeconds() > MAX_QUEUE_SECONDS) {
         wait = room.recordShed(id, priority, deadline);

@@ -90,12 +90,12 @@ class WaitingRoomTest {
         requireNonNull(createRoom().recordShed(3, Priority.NORMAL, Deadline.NONE)).ticket();
     overloadRoom(room);
 
-    assertThat(room.findWait(2, ticket, Priority.NORMAL)).isNotNull();
-    assertThat(room.findWait(1, ticket, Priority.NORMAL)).isNull();
+    assertThat(room.findWait(2, ticket, Priority.NORMAL, false)).isNotNull();
+    assertThat(room.findWait(1, ticket, Priority.NORMAL, false)).isNull();
 
     clock.advance(Duration.ofMinutes(11));
     overloadRoom(room);
-    assertThat(room.findWait(3, unusedTicket, Priority.NORMAL)).isNotNull();
+    assertThat(room.findWait(3, unusedTicket, Priority.NORMAL, false)).isNotNull();
   }
 
   @Test
@@ -103,10 +103,14 @@ class WaitingRoomTest {
     WaitingRoom room = createRoom();
     WaitingRoom otherRoom = createRoom();
     overloadRoom(room);
-    String ticket = requireNonNull(room.findWait(1, null, Priority.NORMAL)).ticket();
+    String ticket = requireNonNull(room.findWait(1, null, Priority.NORMAL, false)).ticket();
     assertThat(room.findAdmissionTicket(1)).isNull();
+    for (int second = 0; second < 5; second++) {
+      clock.advance(Duration.ofSeconds(1));
+      assertThat(room.findWait(1, ticket, Priority.NORMAL, /* isRetry= */ true)).isNotNull();
+    }
     for (int second = 0;
-        second < 15 && room.findWait(1, ticket, Priority.NORMAL) != null;
+        second < 15 && room.findWait(1, ticket, Priority.NORMAL, false) != null;
         second++) {
       clock.advance(Duration.ofSeconds(1));
     }
@@ -114,19 +118,19 @@ class WaitingRoomTest {
     String admissionTicket = room.findAdmissionTicket(1);
     overloadRoom(otherRoom);
 
-    assertThat(otherRoom.findWait(1, ticket, Priority.NORMAL)).isNotNull();
-    assertThat(otherRoom.findWait(1, admissionTicket, Priority.NORMAL)).isNull();
+    assertThat(otherRoom.findWait(1, ticket, Priority.NORMAL, false)).isNotNull();
+    assertThat(otherRoom.findWait(1, admissionTicket, Priority.NORMAL, false)).isNull();
   }
 
   @Test
   void passesClientThatWasAdmittedBeforeTheOverload() {
     WaitingRoom room = createRoom();
-    assertThat(room.findWait(1, null, Priority.NORMAL)).isNull();
+    assertThat(room.findWait(1, null, Priority.NORMAL, false)).isNull();
 
     overloadRoom(room);
 
-    assertThat(room.findWait(1, null, Priority.CRITICAL)).isNull();
-    assertThat(room.findWait(2, null, Priority.CRITICAL)).isNotNull();
+    assertThat(room.findWait(1, null, Priority.CRITICAL, false)).isNull();
+    assertThat(room.findWait(2, null, Priority.CRITICAL, false)).isNotNull();
   }
 
   @Test
@@ -137,7 +141,7 @@ class WaitingRoomTest {
       assertThat(room.recordShed(1, Priority.NORMAL, clock.createDeadline(Duration.ofMillis(5))))
           .isNull();
       assertThat(room.recordShed(1, Priority.ofDemotion(2), Deadline.NONE)).isNull();
-      assertThat(room.findWait(clientId, null, Priority.NORMAL)).isNull();
+      assertThat(room.findWait(clientId, null, Priority.NORMAL, false)).isNull();
       clock.advance(Duration.ofMillis(10));
     }
   }
@@ -168,7 +172,7 @@ class WaitingRoomTest {
   /** Sheds every request for 1 s. */
   private void overloadRoom(WaitingRoom room) {
     for (int index = 0; index < 100; index++) {
-      room.findWait(99, null, Priority.NORMAL);
+      room.findWait(99, null, Priority.NORMAL, false);
       room.recordShed(99, Priority.NORMAL, Deadline.NONE);
       clock.advance(Duration.ofMillis(10));
     }

@@ -93,7 +93,9 @@ final class ClientAdmission {
         gate.admitRequest(
             request.clientId(),
             request.ticket(),
-            request.request() instanceof RiderRequest.BookSeat ? bookingPriority : Priority.NORMAL);
+            request.request() instanceof RiderRequest.BookSeat
+                ? context.withPriority(bookingPriority)
+                : context);
     WaitingRoom.Wait wait = decision.getWait();
     if (wait == null) {
       next.handle(

@@ -147,7 +147,7 @@ final class ProxyCommand implements Callable<Integer> {
         names = "--waiting-room-key",
         paramLabel = "FILE",
         description =
-            "Queues new clients in an overload, and signs their tickets with this secret.")
+            "Queues new clients in an overload, and signs their tickets with this secret: 16 or more bytes, as from 'openssl rand -hex 32'.")
     String waitingRoomKey;
 
     @Option(
