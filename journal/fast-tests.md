@@ -25,4 +25,19 @@ The changes were not timed apart, since the machine was never quiet.
 ## Result
 
 `.ci/run` took 12 min 29 s on 29 cores of a Xeon, in one run. Then the chain's random faults, its longest class, got their own pool: JUnit's had limited their parallel stream to three threads (174 s, then 65 s on 32 cores).
-With that, it took 9 min 59 s on 32 cores. The fast tier took 86 s, where the aim is 60; 36 s of that is `AdvertisedCapacityTest`, which is not yet marked as slow. Each figure is one run.
+With that, it took 9 min 59 s on 32 cores. The fast tier took 86 s, where the aim is 60; 36 s of that is `AdvertisedCapacityTest`, which was not yet marked as slow. Each figure is one run.
+
+## A shorter fast tier
+
+Each figure is one run on 12 cores, with tests added by others in between.
+
+| change | wall time | user CPU |
+|---|--:|--:|
+| None | 136 s | 611 s |
+| Five classes of 7 to 47 s marked as slow | 92 s | 600 s |
+| Also only the first-tier JIT and the parallel collector | 111 s | 417 s |
+
+The last was dropped. The guess was that no short test repays the optimizing compiler, but the simulations of the store took over twice as long without it.
+
+What remains is serial: Maven tests `controls`, `runtime`, `services`, `node` and `testbed` one after the other, which is 90 of the 92 s. The 60 s have not been shown on 32 cores. Compiling
+first and then testing all modules at once would remove that chain.

@@ -64,8 +64,8 @@ record LiveStatus(
     }
     double goodput = figures.get(Figure.GOODPUT);
     return goodput == 1
-        ? "Riders get every answer in time. "
-        : "Riders lose " + Formats.formatPercent(1 - goodput) + " of their requests. ";
+        ? "The built-in load gets every answer in time. "
+        : "The built-in load loses " + Formats.formatPercent(1 - goodput) + " of its requests. ";
   }
 
   private boolean hasRiders() {
@@ -95,7 +95,9 @@ record LiveStatus(
       return "Too few nodes report to answer every request." + invalid;
     }
     if (!hasCompleteCounts()) {
-      return "Riders may lose requests that no gateway counts." + invalid;
+      return (hasRiders() ? "Other clients" : "Riders")
+          + " may lose requests that no gateway counts."
+          + invalid;
     }
     if (delaysReplies) {
       return "Gateways answer, but their replies reach riders late." + invalid;
@@ -211,9 +213,9 @@ record LiveStatus(
   private String getState() {
     double goodput = figures.get(Figure.GOODPUT);
     boolean hasFailures = figures.get(Figure.GATEWAY_LOSS_RATE) > 0;
-    if ((hasRiders() ? goodput < MIN_DEGRADED_GOODPUT : hasFailures)
-        || lacksRequiredNodes()
-        || !listGateways(millis -> Double.isInfinite(millis)).isEmpty()) {
+    boolean hasFailedProbe = !listGateways(millis -> Double.isInfinite(millis)).isEmpty();
+    if ((hasRiders() ? goodput < MIN_DEGRADED_GOODPUT : hasFailures || hasFailedProbe)
+        || lacksRequiredNodes()) {
       return "failing";
     }
     if (goodput < 1

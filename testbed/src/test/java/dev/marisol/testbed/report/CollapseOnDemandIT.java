@@ -53,14 +53,14 @@ class CollapseOnDemandIT {
       setLoad(tab, "100000", "RATE must be from 0 to 9000 requests/s");
       setLoad(tab, "80%", "the load is now 1,440 requests/s");
       tab.waitForText("#cards", "riders' requests1,[345]\\d\\d");
-      tab.waitForText("h1", "^servingRiders get every answer in time");
+      tab.waitForText("h1", "^servingThe built-in load gets every answer in time");
       tab.saveScreenshot(SCREENSHOTS.resolve("live-serving.png"));
 
       collapseChain(tab);
       tab.saveScreenshot(SCREENSHOTS.resolve("live-collapsed.png"));
 
       tab.clickElement("#controls [value=on]");
-      tab.waitForText("h1", "^servingRiders get every answer in time");
+      tab.waitForText("h1", "^servingThe built-in load gets every answer in time");
       tab.setValue("#scale [name=tier]", "booking");
       tab.setValue("#scale [name=count]", "3");
       tab.clickElement("#scale button");
@@ -93,7 +93,8 @@ class CollapseOnDemandIT {
     tab.waitForText("h1", "No fault is active");
     Thread.sleep(COLLAPSE_MILLIS);
     assertThat(tab.readText("h1"))
-        .containsPattern("^failingRiders lose ([5-9]\\d|100)\\.\\d+% .* No fault is active");
+        .containsPattern(
+            "^failingThe built-in load loses ([5-9]\\d|100)\\.\\d+% .* No fault is active");
     assertThat(tab.evaluate("document.title")).startsWith("FAILING");
   }
 }

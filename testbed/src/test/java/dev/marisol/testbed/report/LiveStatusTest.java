@@ -102,9 +102,9 @@ class LiveStatusTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, serving, Riders get every answer in time., 2.0 ms, 80.0 ms",
-    "25, failing, Riders lose 20.0% of their requests., 80.0 ms, no answer",
-    "1, degraded, Riders lose 1.0% of their requests., 2.0 ms, 80.0 ms"
+    "0, serving, The built-in load gets every answer in time., 2.0 ms, 80.0 ms",
+    "25, failing, The built-in load loses 20.0% of its requests., 80.0 ms, no answer",
+    "1, degraded, The built-in load loses 1.0% of its requests., 2.0 ms, 80.0 ms"
   })
   void statesWhatItsOwnRidersSeeWhileGatewaysCountOnlyAnswers(
       long lostCount,
@@ -125,6 +125,18 @@ class LiveStatusTest {
     assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
     assertThat(data.at("/runs/0/figures/2/value").asText()).isEqualTo(expectedMedian);
     assertThat(data.at("/runs/0/figures/3/value").asText()).isEqualTo(expectedP99);
+  }
+
+  @Test
+  void isOnlyDegradedWhileItsOwnRidersAvoidADeadGateway() throws IOException {
+    addSamples(1, Metric.RIDER_ANSWERS);
+    page.recordProbe(0, Double.POSITIVE_INFINITY);
+    page.addRiderSample(new RiderSample(8, 60, 0, Map.of(2000L, 60L)));
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND, null));
+
+    assertThat(data.get("headline").asText()).contains("every answer", "Other clients may lose");
+    assertThat(data.at("/runs/0/state").asText()).isEqualTo("degraded");
   }
 
   @Test
