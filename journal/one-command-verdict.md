@@ -24,7 +24,7 @@ through the bytes, so a field that someone forgets is wrong in every test, not o
 It also equals that of the undivided record, except for `shed_latency`, whose budget of exemptions belongs to a history.
 
 The reporter is the first generator host that is not lost. A host without generators would survive more often, but it can be on the wrong side of a partition,
-and a run that loses a generator is invalid whoever reports it. The choice and the exit status are two ordinary agreements, which repeat if the reporter is lost.
+and a run that loses a generator is invalid whoever reports it. A minority without generators only says that it is cut off. The choice and the exit status are two ordinary agreements, which repeat if the reporter is lost.
 A host that dies between the last agreement and the collection leaves no log, and no other log has its loss, so the reporter appends that to its own.
 Each run is checked when it ends. Checking all at the end would make the first run invalid when a zone is lost in the second, since its logs would be gone.
 
@@ -35,10 +35,14 @@ The check took 18 to 26 s. The read-back took 22 to 29 s, or in the collapse 10 
 
 | cause | change | effect alone |
 |---|---|---|
-| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | Not measured on the machines. By Little's law, 7,600 bookings a generator at 20 ms take 1.2 s, not 22 |
+| The open reads were divided by generators and shards, which left seven to each. With cells a generator has keys of few shards | 128 for each generator, divided among the shards that it uses | 22 to 29 s became 3 to 8 s, in two runs on the machines |
 | Each failed attempt was judged along the path through every booking node, for every fault. A zone that never returns keeps that up to the end | A failure that is outside every fault's detection time can be excused only by a silent gateway | A simulated collapse of 228 nodes with a third paused: 27.6 s to 9.1 s, with the same `result.json` |
 | A cache miss for each request's key count, and a stream for each journey | Batches of 256 additions | One generator's 4.9 million requests: 9.0, 8.6 and 10.1 s to 6.7, 7.9 and 9.6 s |
 | Misses of the TLB, as a guess | Transparent huge pages | 9.6 s to 10.4 s, in one run; not kept |
+
+A later run lost a zone while one host's generators lagged, and had 8 million late failures. Its check took 73 s, on two threads. The guess was a fault that a generator never observes, and so stays undetected.
+It was instead the 2 s around the loss, in which each failure is judged on every path, for each of eight faults, at about 200 µs. The paths depend only on a few nodes, so they are now remembered.
+That run's event logs with a synthetic history of a million failures took 25.5 s, then 16.2 s with the budgets' series remembered, and 7.4 s with the paths too. All gave the same `result.json`.
 
 The default job did not get shorter. Its histories were already analysed in parallel, and `check` on its simulated record takes 9.0 to 10.7 s on two busy cores, against 9.5 to 10.9 s before.
 

@@ -26,6 +26,8 @@ final class AttemptPaths {
    */
   private static final int REROUTES_PER_TIMEOUT = 4;
 
+  private static final long NOT_COMPUTED = -1;
+
   /**
    * A fault on at least one path.
    *
@@ -46,6 +48,9 @@ final class AttemptPaths {
   private final int homePath;
   private final int[] paths;
   private final List<PathFault> faults = new ArrayList<>();
+
+  /** What the largest fault adds on the path where that is least, once all faults are added. */
+  private long leastImpairmentNanos = NOT_COMPUTED;
 
   AttemptPaths(Attempt attempt, boolean refused, ChainLayout layout, long timeoutNanos) {
     this.attempt = attempt;
@@ -181,10 +186,17 @@ final class AttemptPaths {
 
   /** Returns whether every path has a fault that adds half of {@code addedNanos} or more. */
   private boolean impairsEveryPath(long addedNanos) {
-    return streamPaths()
-        .allMatch(
-            path ->
-                faults.stream().anyMatch(fault -> 2 * getAddedNanos(fault, path) >= addedNanos));
+    if (leastImpairmentNanos == NOT_COMPUTED) {
+      leastImpairmentNanos = Long.MAX_VALUE;
+      for (int path : paths) {
+        long largestNanos = 0;
+        for (PathFault fault : faults) {
+          largestNanos = Math.max(largestNanos, getAddedNanos(fault, path));
+        }
+        leastImpairmentNanos = Math.min(leastImpairmentNanos, largestNanos);
+      }
+    }
+    return 2 * leastImpairmentNanos >= addedNanos;
   }
 
   private long getAddedNanos(PathFault fault, int path) {

@@ -21,7 +21,15 @@ final class DetectionBudgets {
   /** A link that had no fault for this long is in normal use, so a new series begins. */
   private static final long SERIES_GAP_NANOS = 10 * Nanos.SECOND;
 
+  /** Bounds the memory of {@link #seriesByPath} in a run with many faults. */
+  private static final int MAX_PATH_COUNT = 10_000;
+
+  private record PathKey(FaultEffect effect, FaultScope.Ends ends) {}
+
   private final Map<FaultScope.Link, Series> seriesByLink = new HashMap<>();
+
+  /** Joining a series again changes nothing, so its result is kept until a series is replaced. */
+  private final Map<PathKey, List<Series>> seriesByPath = new HashMap<>();
 
   /** Returns whether a link that {@code effect} has on the attempt's path can still exempt it. */
   boolean coversAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
@@ -38,9 +46,19 @@ final class DetectionBudgets {
   }
 
   private List<Series> listSeries(FaultEffect effect, Attempt attempt, boolean booking) {
-    return effect.scope.listAffectedLinks(attempt, booking).stream()
-        .map(link -> joinSeries(link, effect))
-        .toList();
+    PathKey key = new PathKey(effect, effect.scope.findEnds(attempt, booking));
+    List<Series> series = seriesByPath.get(key);
+    if (series == null) {
+      series =
+          effect.scope.listAffectedLinks(attempt, booking).stream()
+              .map(link -> joinSeries(link, effect))
+              .toList();
+      if (seriesByPath.size() >= MAX_PATH_COUNT) {
+        seriesByPath.clear();
+      }
+      seriesByPath.put(key, series);
+    }
+    return series;
   }
 
   private Series joinSeries(FaultScope.Link link, FaultEffect effect) {
@@ -48,7 +66,9 @@ final class DetectionBudgets {
     Series series = seriesByLink.get(link);
     if (series == null || fault.startNanos() - series.endNanos >= SERIES_GAP_NANOS) {
       series = new Series(fault.startNanos() - DETECTION_NANOS);
-      seriesByLink.put(link, series);
+      if (seriesByLink.put(link, series) != null) {
+        seriesByPath.clear();
+      }
     }
     boolean isHarmless = effect.getSeverityNanos(0) <= ShedExemptions.BOUND_NANOS;
     series.endNanos = Math.max(series.endNanos, isHarmless ? fault.startNanos() : fault.endNanos());
@@ -94,14 +114,19 @@ final class DetectionBudgets {
     }
 
     void addInterval(Interval interval) {
-      remainingMillis -= countUnspentMillis(interval);
-      spent.set(toIndex(interval.startNanos()), toIndex(interval.endNanos()));
+      int unspentMillis = countUnspentMillis(interval);
+      if (unspentMillis > 0) {
+        remainingMillis -= unspentMillis;
+        spent.set(toIndex(interval.startNanos()), toIndex(interval.endNanos()));
+      }
     }
 
     private int countUnspentMillis(Interval interval) {
       int fromIndex = toIndex(interval.startNanos());
       int toIndex = toIndex(interval.endNanos());
-      return toIndex - fromIndex - spent.get(fromIndex, toIndex).cardinality();
+      return spent.nextClearBit(fromIndex) >= toIndex
+          ? 0
+          : toIndex - fromIndex - spent.get(fromIndex, toIndex).cardinality();
     }
 
     private int toIndex(long timeNanos) {

@@ -6,17 +6,31 @@ import dev.marisol.checker.history.Attempt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 
-/** The nodes and links on which one fault acts. Immutable. */
+/**
+ * The nodes and links on which one fault acts. Not thread-safe, since it remembers its results for
+ * the few combinations of nodes that the attempts of one history have.
+ */
 final class FaultScope {
   /** The two ends of a call on an attempt's path. */
   record Link(int caller, int callee) {}
 
+  /** The nodes of an attempt, other than the booking node, which is unknown. */
+  record Ends(int gateway, List<Integer> caches, List<Integer> replicas, List<Integer> leaders) {}
+
   /** The caller of a gateway. */
   private static final int RIDER = -1;
 
+  /** Bounds the memory of each map of results. */
+  private static final int MAX_RESULT_COUNT = 1000;
+
+  private final Map<Ends, int[]> callCountsByEnds = new HashMap<>();
+  private final Map<Ends, List<Link>> linksByEnds = new HashMap<>();
   private final Fault fault;
   private final ChainLayout layout;
   private final BitSet targets = new BitSet();
@@ -46,30 +60,43 @@ final class FaultScope {
    * @return the count for each booking node, by its index within the tier
    */
   int[] countPathMessages(Attempt attempt, boolean booking, IntPredicate lacksQuorum) {
-    List<Integer> bookingNodes = layout.getBookingNodes();
-    int gateway = layout.getGateway(attempt);
-    List<Integer> caches = layout.getCacheNodes(attempt, booking);
-    List<Integer> leaders = layout.findLeaders(attempt);
+    Ends ends = findEnds(attempt, booking);
     int replicationCount = 0;
-    for (int leader : leaders) {
-      for (int follower : layout.getReplicas(attempt)) {
+    for (int leader : ends.leaders()) {
+      for (int follower : ends.replicas()) {
         int count = countReplicationMessages(leader, follower);
         if (count > replicationCount && lacksQuorum.test(leader)) {
           replicationCount = count;
         }
       }
     }
-    boolean affectsRider = affectsLink(new Link(RIDER, gateway));
+    int[] counts = getResult(callCountsByEnds, ends, this::countCallMessages).clone();
+    for (int index = 0; index < counts.length; index++) {
+      counts[index] += replicationCount;
+    }
+    return counts;
+  }
+
+  private int[] countCallMessages(Ends ends) {
+    List<Integer> bookingNodes = layout.getBookingNodes();
     int[] counts = new int[layout.countPaths()];
-    Arrays.fill(counts, (affectsRider ? 1 : 0) + replicationCount);
+    Arrays.fill(counts, affectsLink(new Link(RIDER, ends.gateway())) ? 1 : 0);
     for (int index = 0; index < bookingNodes.size(); index++) {
       int node = bookingNodes.get(index);
       counts[index] +=
-          countMessages(gateway, node)
-              + countMaxMessages(node, caches)
-              + countMaxMessages(node, leaders);
+          countMessages(ends.gateway(), node)
+              + countMaxMessages(node, ends.caches())
+              + countMaxMessages(node, ends.leaders());
     }
     return counts;
+  }
+
+  private static <T> T getResult(
+      Map<Ends, T> resultsByEnds, Ends ends, Function<Ends, T> function) {
+    if (resultsByEnds.size() >= MAX_RESULT_COUNT) {
+      resultsByEnds.clear();
+    }
+    return resultsByEnds.computeIfAbsent(ends, function);
   }
 
   /**
@@ -77,23 +104,35 @@ final class FaultScope {
    * leader.
    */
   List<Link> listAffectedLinks(Attempt attempt, boolean booking) {
-    int gateway = layout.getGateway(attempt);
-    List<Integer> leaders = layout.findLeaders(attempt);
+    return getResult(linksByEnds, findEnds(attempt, booking), this::findAffectedLinks);
+  }
+
+  private List<Link> findAffectedLinks(Ends ends) {
+    int gateway = ends.gateway();
+    List<Integer> leaders = ends.leaders();
     List<Link> links = new ArrayList<>(List.of(new Link(RIDER, gateway)));
     for (int node : layout.getBookingNodes()) {
       links.add(new Link(gateway, node));
-      layout.getCacheNodes(attempt, booking).forEach(cache -> links.add(new Link(node, cache)));
+      ends.caches().forEach(cache -> links.add(new Link(node, cache)));
       leaders.forEach(leader -> links.add(new Link(node, leader)));
     }
     links.removeIf(link -> !affectsLink(link));
     for (int leader : leaders) {
       if (layout.getBookingNodes().stream().anyMatch(node -> countMessages(node, leader) == 0)) {
-        layout.getReplicas(attempt).stream()
+        ends.replicas().stream()
             .filter(follower -> impairsReplication(leader, follower))
             .forEach(follower -> links.add(new Link(leader, follower)));
       }
     }
-    return links;
+    return List.copyOf(links);
+  }
+
+  Ends findEnds(Attempt attempt, boolean booking) {
+    return new Ends(
+        layout.getGateway(attempt),
+        layout.getCacheNodes(attempt, booking),
+        layout.getReplicas(attempt),
+        layout.findLeaders(attempt));
   }
 
   boolean affectsLink(Link link) {

@@ -96,14 +96,26 @@ final class SharedRuns {
         new ProgressPrinter(out));
     out.println("  checking");
     check.offerRun(runIndex);
-    HostSession.Report report = session.agreeOnReport(() -> reportRuns(check, runIndex));
+    HostSession.Report report =
+        session.agreeOnReport(
+            () ->
+                isCutOff(session, hosts.localIndex())
+                    ? ExitStatus.INVALID
+                    : reportRuns(check, runIndex));
     exitStatus = report.exitStatus();
-    if (report.host() != hosts.localIndex()) {
+    if (isCutOff(session, report.host())) {
+      err.println("marisol: this host is cut off from every generator host, and so has no verdict");
+    } else if (report.host() != hosts.localIndex()) {
       out.printf(
           "  The report is on %s; exit status %d.%n",
           hosts.describeHost(report.host()), exitStatus);
     }
     session.finishRun();
+  }
+
+  /** A host without generators reports only once every generator host is lost. */
+  private boolean isCutOff(HostSession session, int reporter) {
+    return !hosts.runsGenerators(reporter) && session.isInMinority();
   }
 
   /**

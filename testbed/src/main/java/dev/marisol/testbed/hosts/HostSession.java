@@ -117,6 +117,11 @@ public final class HostSession implements AutoCloseable {
     }
   }
 
+  /** Returns whether this host has lost half of all hosts or more in the current run. */
+  public boolean isInMinority() {
+    return 2 * loop.callAndWait(protocol::countLostHosts) >= hosts.names().size();
+  }
+
   /** Ends the current run on every host. */
   public void failRun(String reason) {
     updateProtocol(protocol -> protocol.failRun(reason));

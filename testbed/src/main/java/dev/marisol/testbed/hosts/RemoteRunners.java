@@ -141,6 +141,10 @@ final class RemoteRunners {
     return remote.report != null && !remote.isSilent(nowNanos);
   }
 
+  long countLostHosts() {
+    return remotesByHost.values().stream().filter(remote -> remote.isLost).count();
+  }
+
   boolean isLost(int host) {
     return requireNonNull(remotesByHost.get(host)).isLost;
   }

@@ -79,6 +79,10 @@ final class RunnerProtocol implements HeartbeatRelay.Owner {
     exchange = new ShareExchange(loop, links, remotes::isLost);
   }
 
+  long countLostHosts() {
+    return remotes.countLostHosts();
+  }
+
   ShareExchange getExchange() {
     return exchange;
   }
