@@ -100,7 +100,7 @@ final class Exchange extends LoopMember implements RequestHandler {
       applyDecision(immediate);
     } else {
       decision = controls.gate.acquireAsync(admission);
-      var unused = decision.thenAccept(this::passDecisionToLoop);
+      var unused = decision.thenAcceptAsync(this::applyDecision, loop.eventLoop);
     }
   }
 
@@ -118,16 +118,6 @@ final class Exchange extends LoopMember implements RequestHandler {
       sendProblem(Problem.createWait(wait, request));
     }
     return wait == null;
-  }
-
-  /** Runs on any thread. The wait for the loop is no latency of the upstream. */
-  private void passDecisionToLoop(Permit decided) {
-    decided.pause();
-    loop.eventLoop.execute(
-        () -> {
-          applyDecision(decided);
-          decided.resume();
-        });
   }
 
   private void applyDecision(Permit decided) {
