@@ -32,6 +32,22 @@ Three such runs answered 3,753, 14,987 and 12,938 requests/s, beside HAProxy's 8
 
 - It counted flush tasks as iterations, and several can run between two polls once the gate hands out decisions as tasks. The flush is now the loop's tail task.
 - A request that needs a new connection takes further iterations, and may wait for the pool's limit of 128 connects. Both are now paused. The connect itself is not, since a server with a short accept queue shows its overload only there.
-- A permit that the gate granted on another thread waited for the loop unpaused.
+- A permit that the gate granted on another thread waits for the loop unpaused. **Pausing it was wrong.** A paused permit frees its slot, so a stalled loop lets the gate admit its whole queue.
+  One surge on the ticket shop then lost 20,012 requests, where 3,000 to 6,000 are usual. With the loop starved for 1.5 s of the surge, a run with that pause lost 14,071, and two without it 6,650 and 9,901.
+  That is weak evidence, but the mechanism is clear, and the pause is removed.
 
 Bursts of h2load at a starved proxy did not separate the versions: the old one shed in 1 of 20, and the new one in 0 of 12.
+
+## Why a tuned HAProxy loses less to a table lock
+
+The proxy lost 4,398 and 4,393 requests, and HAProxy with 8 connections to each API 3,267 and 3,176. By second, the two differ only after the lock: the proxy goes on losing for 1.7 s more.
+It lets 0.67 s of arrivals into the lock, since a slower dependency would still answer those in time. The API triples them, and they have to drain.
+
+| front | `table-lock` | `slow-payments` |
+|---|--:|--:|
+| The proxy | 4,398; 4,393 | 0 |
+| With `--healthy-share 0.5`, which lets none in | 3,279*; 3,628* | 72; 378 |
+| HAProxy, 8 connections and a 1.5 s queue | 3,267; 3,176* | 4,878* |
+
+A star marks a run that was invalid for lack of CPU. So the gap is the price of losing nothing to a slower dependency, and the default stays.
+The next thing to try is 0.5 only on routes with a known bottleneck, which a declared share now overrides.

@@ -31,3 +31,17 @@ The price is that several gates learn their limits separately, as they would in 
 ## The ticket shop
 
 `examples/ticket-shop/run people-and-bots`: 50 purchases start each second, and 50 bots raise their polling to three times the inventory's capacity.
+These are single runs of 40 s, with 2,352 purchases.
+
+| front | lost purchases | lost requests of people |
+|---|--:|--:|
+| None | 1,589, collapsed | 2,704 |
+| HAProxy, one pool of 20 connections to each API | 428 | 1,128 |
+| HAProxy, separate pools | 366 | 999 |
+| The proxy without `fairness` | 191 | 633 |
+| The proxy | 0 | 0 |
+
+Here both measures give the same order. Requests still understate the damage, because a lost purchase sends no further steps: without a front, 68% of the purchases were lost.
+The single pool also left 128 holds unpaid, against 72 to 74 for the other fronts, which are the journeys that the warm-up and the run's end cut off.
+
+When people surge to five times their rate instead, the two measures disagree. The proxy lost 4,099 requests and 919 purchases. With the waiting room it lost 18,846 requests, nearly all of them polls, and no purchase.
