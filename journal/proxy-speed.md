@@ -33,10 +33,12 @@ Three such runs answered 3,753, 14,987 and 12,938 requests/s, beside HAProxy's 8
 - It counted flush tasks as iterations, and several can run between two polls once the gate hands out decisions as tasks. The flush is now the loop's tail task.
 - A request that needs a new connection takes further iterations, and may wait for the pool's limit of 128 connects. Both are now paused. The connect itself is not, since a server with a short accept queue shows its overload only there.
 - A permit that the gate granted on another thread waits for the loop unpaused. **Pausing it was wrong.** A paused permit frees its slot, so a stalled loop lets the gate admit its whole queue.
-  One surge on the ticket shop then lost 20,012 requests, where 3,000 to 6,000 are usual. With the loop starved for 1.5 s of the surge, a run with that pause lost 14,071, and two without it 6,650 and 9,901.
-  That is weak evidence, but the mechanism is clear, and the pause is removed.
+  One surge on the ticket shop then lost 20,012 requests, where 3,000 to 6,000 are usual. With the loop starved for 1.5 s of the surge, two runs with that pause lost 14,071 and 14,205, two without it 6,650 and 9,901,
+  and two without any of these three changes 11,870 and 18,296. The runs of 14,205 and 18,296 were invalid, since the generator lagged. The pause is removed.
 
 Bursts of h2load at a starved proxy did not separate the versions: the old one shed in 1 of 20, and the new one in 0 of 12.
+With all three changes, the overload test answered 9,594, 11,128 and 9,781 requests/s, or 87%, 101% and 89% of the best closed-loop rate, and refused 1,052 in all. I did not repeat it without the third.
+That rate is probably below the true capacity, since an earlier run answered 14,987. So the 85% target is met by this test, and still not proven. HAProxy has no figure in that series, because the clients ran out of file descriptors.
 
 ## Why a tuned HAProxy loses less to a table lock
 
