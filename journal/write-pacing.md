@@ -72,21 +72,21 @@ Three namespaces on 12 cores at 45,000 requests/s, with the kernel's limits. Goo
 
 | limit on each host | 0.4.0, controls on | now, controls on |
 |---|--:|--:|
-| 9,000 packets/s, queue of 10,000 | 60%, then 99.7% | |
+| 9,000 packets/s, queue of 10,000 | 60%, then 99.7% | 100% throughout, and with controls off too |
 | 4,500, queue of 10,000 | 0%, 0% | 100% throughout, in two runs |
 | 4,500, policed | 81%, 87% (shared cores) | 99.9%, 99.5% |
 
 A healthy host now sends 10,300 packets/s, so 4,500 is less than half of that too. With controls off, the one run at that limit ended early, and its log was not kept.
 The `packet_limit` fault on real processes, at 1,000 packets/s with a queue of 2 s and a scale of 0.3, left a goodput of 99.9%. Simulated it leaves 100%.
 
-The least interval between hosts was measured alone, in two alternating pairs of healthy runs. The host was busy, so the runs were short of CPU.
+The least interval between hosts was measured alone, in three alternating pairs of healthy runs. The host was busy, most of all in the first two.
 
 | least interval | packets per request between hosts | median | p99 | CPU per request, with generators |
 |---|--:|--:|--:|--:|
-| None | 0.97, 0.95 | 6.6, 6.2 ms | 91, 82 ms | 179, 195 µs |
-| 3.5 ms | 0.67, 0.67 | 5.7, 5.9 ms | 39, 44 ms | 162, 160 µs |
+| None | 0.97, 0.95, 1.04 | 6.6, 6.2, 4.0 ms | 91, 82, 62 ms | 179, 195, 173 µs |
+| 3.5 ms | 0.67, 0.67, 0.67 | 5.7, 5.9, 5.9 ms | 39, 44, 54 ms | 162, 160, 164 µs |
 
-There the saved system calls outweighed the wait. With idle cores it can add up to 3.5 ms to each hop between hosts, which was not measured. On [real machines](national-release-on-real-machines.md), `national-release` takes 0.10 packets per request.
+So it costs about 2 ms of median latency when CPU suffices, and none when it is short. On [real machines](national-release-on-real-machines.md), `national-release` takes 0.10 packets per request.
 
 ## What each parameter gains
 
