@@ -135,3 +135,22 @@ Tests that compare with real runs of the earlier nodes keep the costs of those n
 
 One of them had used the shipped costs: `CpuShortageTest.nodesAtTheirQuotaRecoverFromRetriesBehindASlowLink`. The new costs are higher for a nearly idle node, so its quotas are full before the fault, and all three
 seeds stay degraded with controls on. It now keeps the costs that it was written with. With those, its first seed is also degraded at 1.25 times the costs, so that weakness of the controls is open, and no test shows it.
+
+## A calibration on an idle machine
+
+One `calibrate` on 32 idle EPYC vCPUs, without steal, took 98 s.
+
+| µs, with C1 | shipped | idle machine | ratio |
+|---|--:|--:|--:|
+| A wake-up; a cold one | 145; 349 | 103; 235 | 1.4; 1.5 |
+| A socket call | 13.1 | 7.4 | 1.8 |
+| A rider's request and its answer | 7.6 | 7.2 | 1.1 |
+| A call, a request and an answer | 5.2 | 3.2 | 1.6 |
+| A request that waits | 3.1 | 1.9 | 1.6 |
+| The extra cost of HTTP/1.1; a connection | 26; 89 | 16; 84 | 1.6; 1.1 |
+| A store's read; booking; sync | 3.0; 11.9; 484 | 3.1; 11.6; 440 | 1.0; 1.0; 1.1 |
+| A stop by a quota | 1,079 | 1,501 | 0.7 |
+| The factor for C2 | 0.76 | 0.46 | 1.6 |
+
+So the shipped costs overstate an idle machine by about 1.5 times, and by 2.4 in nodes with C2. The factor for C2 is back at its value of the earlier calibrations, which suggests that 0.76 was the busy host's doing.
+They were left as they are: they err toward a collapse, and seeded tests depend on them.

@@ -95,6 +95,10 @@ Of the 151 with no CPU limit, 4 break it, against 15. Of two sets of 100 small c
 A real thread's CPU clock omits the compiler's and the collector's threads. The simulation charges compilation to the loop, so a simulated loop sees it at once, and a real one only through its stalls.
 The process's own CPU clock would be the better signal, but the JDK gives it only in steps of 10 ms, which is 200 ms of wall time at 0.05 cores. That was not measured again here.
 
+## Collections that passed for a quota
+
+Three collections within a second made a loop learn a limit, and shed for up to 8 s. The collector's pauses no longer count as stalls. See [million-requests.md](million-requests.md#the-first-seconds-with-controls-on).
+
 ## A backlog that passed for a clock offset
 
 With pacing, a rescue after 145 s of collapse recovered two seconds sooner, and then broke `amplification`. `TransitEstimator` takes the least transit time of the last minute as the offset between two clocks.

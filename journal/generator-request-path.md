@@ -114,5 +114,5 @@ made huge pages look like the cure, although ZGC cannot use them on this host. T
 | **G1, 12 MiB young, huge pages** | 159 and 162 ms | 6.8 |
 | The same with 14 generators in place of 21 | 310 ms | 5.5 |
 
-G1 is used only with controls off and from 100,000 requests/s on. With controls on, its pauses would count against the 50 ms of a refusal.
-It was not enough: three runs of the [whole scenario](million-requests.md) were invalid.
+G1 was at first used only with controls off, from 100,000 requests/s on, since its pauses count against the 50 ms of a refusal.
+It was not enough: three runs of the whole scenario were invalid, for [other causes](million-requests.md#why-the-generators-fell-behind).

@@ -134,3 +134,15 @@ Each pair ran side by side, and includes the changes to the services. The aim of
 | Both, at a fifth of the size, twice | 105 and 116 s | 78 and 76 s | 0.74 and 0.65 |
 
 At the height of the collapse 1.25 GB is live, and half of it is 7.3 million queued requests of 88 bytes.
+
+### A second look
+
+`run --simulate --scale 0.2` on two cores, in turn with 0.4.0, took 63, 54 and 60 s of CPU against 90, 86 and 83. That is 0.68. Nothing was changed, since no profile showed a step toward 0.33:
+
+| profile | leading classes |
+|---|---|
+| Controls on, full size | The cache's table and rows 12%, the popularity sketch 5%, the history's writer 5%, the event queue 4% |
+| Controls off, a fifth | The pending calls 13%, simulated connections 7%, the event queue 5% |
+| One row of the sweep with controls on: 180 runs, 960 s of CPU | The event queue 6%, the amplification limiter's scan 6%, the polling loop 5%, the cache's table 5% |
+
+No line has over 5.2%. Compressed pointers, which the launcher's heap limit turns off on a large machine, saved 4% with controls on and nothing with controls off. Compact headers and the serial collector were within the noise.

@@ -34,7 +34,7 @@ So the slow checks above were the neighbours' doing.
 
 ## What is left
 
-- **The first measured second is not warm at high rates.** At 1,600,000 requests/s with controls on it lost 2.3% of its requests, and the booking nodes took twice their later CPU. Nothing was lost from 9 s on. The cause was not traced.
+- The losses of the first measured seconds at high rates were [not the warm-up's doing](million-requests.md#the-first-seconds-with-controls-on). With controls off, a real collapse has since replaced the step with a timeout of 1 ms.
 - **The check of the collapsed run** is two threads for 17 million attempts, since it has one for each generator. 18% is decoding, 22% the exemptions of the failures near the fault, and 11% page faults of the growing heap.
 - **Generators and the launcher have no class archive,** since ZGC and heaps over 32 GiB cannot use one that has compressed pointers. A generator's start takes about 4 s of CPU, and a node's 0.7 to 2.
 - The archive's training starts each node but elects no leader and serves no booking, so replicas still load much of their code from the jars.

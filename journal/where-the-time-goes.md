@@ -124,3 +124,34 @@ The default job on 32 EPYC vCPUs, alternating with 0.4.0, three runs each. All s
 **At 45,000 requests/s a healthy request is no cheaper.** Its cost is the wake-ups of 43 lightly loaded processes, which none of these changes touched. The gains are in the collapse, and at high rates.
 
 In the measured period with controls off, Java code fell from 3.3–3.6 cores to 2.6–2.8, and collection from 1.3–2.0 to 0.1. [million-requests.md](million-requests.md) has the profile at 1,000,000 requests/s.
+
+## With generators that keep their schedule
+
+`million-requests` on 32 EPYC vCPUs, one run each, in cores. Controls off is from 30 to 40 s, and controls on from 5 to 10 s. A loop's time includes its system calls.
+
+| tier | on: loops | waiting for a core | collector | off: loops | waiting for a core | collector | longest pause, off |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Generators (11 on with ZGC, 21 off) | 3.3 | 0.4 | 0.1 | 5.9 | 2.4 | 1.5 | 30 ms |
+| Gateways | 3.4 | 0.2 | 0.0 | 7.4 | 0.1 | 0.5 | 69 ms |
+| Booking | 1.6 | 0.3 | 0.0 | 3.5 | 0.5 | 1.8 | 90 ms |
+| Cache | 0.4 | 0.2 | 0.0 | 0.7 | 0.7 | 0.0 | 3 ms |
+| Store | 1.2 | 0.7 | 0.0 | 2.1 | 2.1 | 0.2 | 23 ms |
+
+21 cores are idle with controls on, and 7 with controls off. The limit of the collapse is the eight loops of the gateways.
+
+The default job, in turn with 0.4.0. There was time for only two runs of 0.4.0 and one of the new build. The last column is a run on another machine, shortly before one pass of 0.5 s left the warm-up.
+
+| | 0.4.0 | new | another machine |
+|---|--:|--:|--:|
+| Whole command, against a target of 115 s | 134.5, 130.4 s | 117.3 s | 115.9 s |
+| Launcher and start | 9.6, 7.2 | 4.6 | 4.4 |
+| Warm-up | 16.1, 15.0 | 9.6 | 8.4 |
+| Preload and measured period | 100.0, 99.8 | 96.7 | 96.7 |
+| Drain; read-back | 3.0, 2.1; 1.9, 2.1 | 2.0; 1.5 | 2.0; 1.5 |
+| Check and report | 3.9, 4.2 | 2.9 | 2.9 |
+| Nodes in the collapse: cores at 60 s; GiB at 90 s | 6.5, 5.5; 20.6, 21.6 | 3.3; 6.6 | 3.2; 6.6 |
+
+So the target is missed by 1 to 2 s, and a collapse still takes 0.55 of the CPU of 0.4.0, against a target of 0.3. A fourth run, whose vCPUs waited 1,524 s for their host, took 139 s. With controls on it lost 14,915 requests and broke `shed_latency`.
+
+An AOT cache for the launcher was tried and not kept. It saved 0.3 s of a `check` and nothing of `--version`, and training it took 12 s on two cores.
+The two drains each wait 0.6 s only for the nodes' next samples. Sampling on command would save about 1 s, but changes the timing of every simulation.
