@@ -12,6 +12,8 @@ paths:
       - $ref: "#/components/parameters/RequestTimeout"
       - $ref: "#/components/parameters/RequestSent"
       - $ref: "#/components/parameters/RetryAttempt"
+      - $ref: "#/components/parameters/ClientId"
+      - $ref: "#/components/parameters/QueueTicket"
     get:
       operationId: readAvailability
       summary: Read the sold seats of one train and day.
@@ -36,6 +38,8 @@ paths:
       - $ref: "#/components/parameters/RequestTimeout"
       - $ref: "#/components/parameters/RequestSent"
       - $ref: "#/components/parameters/RetryAttempt"
+      - $ref: "#/components/parameters/ClientId"
+      - $ref: "#/components/parameters/QueueTicket"
     put:
       operationId: bookSeat
       summary: Book a seat. Repeating the same request is safe.
@@ -110,6 +114,8 @@ components:
       in: header
       description: The send time, on any monotonic clock. It dates a request within the backlog of a gateway that lags.
       schema: {type: integer, format: int64, minimum: 0}
+    ClientId: {name: Client-Id, in: header, description: Identifies the client., schema: {type: string}}
+    QueueTicket: {name: Queue-Ticket, in: header, description: The client's latest ticket., schema: {type: string}}
     RetryAttempt:
       name: Retry-Attempt
       in: header
@@ -175,6 +181,9 @@ components:
         local:
           type: boolean
           description: Present, and true, if this gateway's own load caused the shed. Another gateway may have room.
+        ticket: {type: string, description: Present with the code queued.}
+        estimated_wait_ms: {type: integer}
+        retry_after_ms: {type: integer}
         code:
           type: string
           enum:
@@ -191,6 +200,7 @@ components:
             - headers_too_large
             - internal_error
             - shed
+            - queued
             - stale
             - unavailable
             - outcome_unknown

@@ -58,3 +58,18 @@ Nine alternating rounds each, against a median of 2.49 µs:
 The rounds of each ranged over 0.7 µs or more, so none of these differences is established.
 
 An answer is still copied into a `Response` of about 300 bytes. Writing it straight to the socket's buffer would need a second path for flow control and injected delays.
+
+## One core under overload, beside HAProxy
+
+`benchmarks/gateway-load.sh` on release 0.4.0 or earlier: thousands of timely answers per second, from three alternating runs of 3 s on a noisy virtual machine.
+
+| load, relative to each server's capacity | gateway | HAProxy 2.6 |
+|---|--:|--:|
+| h2c, capacity | 96-200 | 34-63 |
+| h2c, 2 times | 138-201 | 21-28 |
+| h2c, 5 times | 91-182 | 11-15 |
+| HTTP/1.1, capacity | 20-33 | 16-32 |
+| HTTP/1.1, 2 times, opening connections | 24-28 | 12-18 |
+| HTTP/1.1, 5 times, 5,000 connections | 20-23 | 16-18 |
+
+At an estimated 0.3 µs each, timely refusals are impossible past 3 million requests/s per core. After a surge with retries, h2c recovers at once, and HTTP/1.1 needs about 4 s.
