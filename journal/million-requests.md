@@ -40,7 +40,7 @@ The steal differs between the rows, so only the large steps are established.
 - **The heap grew inside pauses.** G1 answers a high share of pauses by growing the heap, here from 640 MiB to 2 GiB with 67 MiB in use. `AlwaysPreTouch`, which was meant to prevent page faults, then touches the new pages before the pause ends.
   A page that the virtual machine has not used before took 3.2 s per GiB, against 0.04 for one that it has. Pauses reached 3.5 s. `GCTimeRatio=0` changed nothing; `G1ExpandByPercentOfAvailable=0` did.
 - **It grew a second time after a minute,** when a marking cycle ended with under 40% free. No short run shows that.
-- **The warm-up never filled a socket or a pool.** Generators compiled on 4 cores in the fifth second of the collapse, and nodes spent 5 cores on page faults. With a real collapse of 5 s in the warm-up, the generators' compilers take 0.5 cores.
+- **The warm-up never filled a socket or a pool.** Generators compiled on 4 cores in the fifth second of the collapse, and gateways and booking nodes spent up to 5.7 cores in the kernel, against 1.7 before the fault. With a real collapse of 5 s in the warm-up, the generators' compilers take 0.5 cores.
   It is for controls off alone, since any control would carry what it learns into the measurement. It adds about 10 s.
 - **Retries starved the arrivals.** An iteration sent every retry that was due, but only 256 first attempts. After a pause, retries come in bursts a timeout later, and the arrivals fell further behind in each iteration although the loop was a third busy.
 
@@ -61,7 +61,7 @@ What gained nothing:
 | 17 generators, two runs | 253 and 332 ms | 2.5 and 2.3 |
 | The warm-up's collapse has whole journeys and lasts 11 s; `GCTimeRatio=1` | 44 ms | 0.7 |
 
-More generators did not help, against my guess. They are kept since each of 11 had used 0.77 cores, which leaves nothing for steal. The lag was one event: the tables of all connections doubled at the peak, each such allocation started a collection,
+More generators did not help, against my guess. They are kept since each of 11 had used 0.77 cores, which leaves nothing for steal. The lag was one event: large allocations started three collections within 50 ms, probably as the tables of all connections doubled at the peak,
 and marking began. The warm-up had shortened the journeys to 200 ms, so in its collapse they all ended early and the tables stayed small. Two runs with 10 cores of steal were invalid, one of them with Serial in place of G1.
 
 With controls on, G1 had a longest lag of 27 ms and ZGC of 112, at 0.4 and 1.7 cores of steal. G1's loops took 2.7 cores against 3.1. Every generator now gets G1 from 100,000 requests/s on. Its pauses, of up to 24 ms there, add to recorded latencies.
