@@ -8,7 +8,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 |---|---|
 | The testbed as a whole | [One set of service classes for processes and simulation](runtime-seam.md); [Controls off: making the baseline honest](baseline.md); [What was taken from prior work](prior-work.md); [One fault model for both runtimes](fault-model.md); [Starting a run in the steady state](steady-start.md); [Riders that share no state](independent-riders.md); [Audit with a separate client and checker](audit.md); [Tuning the peer presets](peer-tuning.md); [Tests on all cores](fast-tests.md) |
 | Speed and cost | [Where the time goes](where-the-time-goes.md); [The cost of a run](cost-of-a-run.md); [Event loop batching](event-loop-batching.md); [JVM options](jvm-options.md); [Keeping the generator on schedule](load-generator.md); [Simulation speed](simulation-speed.md); [HTTP/2 and the cost of a wake-up](http2.md); [The warm-up, and the time around the measured period](warm-up.md); [The path of a request between nodes](rpc-request-path.md); [The cost of a read in the caches](read-path.md); [A million requests/s on one machine](million-requests.md) |
-| Admission and shedding in the chain | [Admission: decide on arrival, from predicted queue delay](admission.md); [Admission for an event loop](event-loop-admission.md); [What capacity to advertise](advertised-capacity.md); [Which loss in random incidents is avoidable](avoidable-loss.md); [Losses that another rule would avoid, and why each stays](loss-that-the-controls-accept.md); [Switching controls in a collapse](rescue.md); [What each rule of admission is worth](admission-ablation.md); [A loop paces itself under its share of the CPU](cpu-pacing.md); [A request that is too old to refuse is sent again](overdue-requests.md); [A gateway kept shedding on a machine with steal time](steal-time.md); [A throttled caller probes less](throttled-callers-probe-less.md) |
+| Admission and shedding in the chain | [Admission: decide on arrival, from predicted queue delay](admission.md); [Admission for an event loop](event-loop-admission.md); [What capacity to advertise](advertised-capacity.md); [Which loss in random incidents is avoidable](avoidable-loss.md); [Losses that another rule would avoid, and why each stays](loss-that-the-controls-accept.md); [Switching controls in a collapse](rescue.md); [What each rule of admission is worth](admission-ablation.md); [A loop paces itself under its share of the CPU](cpu-pacing.md); [A request that is too old to refuse is sent again](overdue-requests.md); [A gateway kept shedding on a machine with steal time](steal-time.md); [A throttled caller probes less](throttled-callers-probe-less.md); [Shedding the heaviest clients first](fairness.md); [The waiting room](waiting-room.md) |
 | Retries, failover and the bound on store attempts | [One client stack, and the rules that earn a place in it](client-stack.md); [The bound on store attempts: check the windows, not a bank of credit](amplification-bound.md); [Failover: hold, hedge, and never probe with requests](failover.md); [Partial failures: judge nodes against their siblings, and fail over at the rider](partial-failures.md); [Deferred resends: probe with a budget, and keep one for the end](deferred-resends.md) |
 | The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [The edge cache](edge-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |
 | The gateway and connections | [Many, idle and stalled connections](connections.md); [Both ends prove the token](mutual-handshake.md); [What the JVM compiles at a first overload](first-overload.md); [Several event loops in a gateway](gateway-event-loops.md); [The path of a read in the gateway](gateway-request-path.md); [What HTTP/1.1 costs, and why it is not refused](http1-cost.md); [Packet loss and a packet limit, without root](packet-faults.md); [A connection paces its writes](write-pacing.md) |
@@ -16,7 +16,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 | Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md); [Cells: a node's peers do not grow with the chain](cells.md); [One command gives the verdict on several hosts](one-command-verdict.md); [`national-release` on real machines](national-release-on-real-machines.md); [Collapse on demand](collapse-on-demand.md) |
 | Verdicts and reports | [A checker that streams](checker.md); [Which late failures a fault excuses](exemptions.md); [A run ended before the relapse](relapse-after-one-ttl.md); [A lower bound on the loss](least-loss.md); [Explaining a collapse from its record](explanation.md); [The latency of a request without an answer](latency-of-unanswered-requests.md); [The route of an attempt](route-of-an-attempt.md); [Verdicts with populations and journeys](population-verdicts.md) |
 | Simulation, sweep and search | [Every simulation pays for CPU, and a pass has a margin](cpu-margin.md); [CPU limits, real and simulated](cpu-limits.md); [The incident search](search.md); [Sweep: bisection and early stop](sweep.md); [A request that waits costs more](backlog-cost.md); [Fewer runs in a sweep](sweep-cost.md) |
-| Scenarios | [Scenario loading](scenario-loading.md); [Fixed small forms in place of the shrinker](fixed-small-forms.md); [Any number outside a CSV file's table needs `rate_unit`](csv-numbers-outside-the-table.md); [Populations and journeys](journeys.md) |
+| Scenarios | [Scenario loading](scenario-loading.md); [Fixed small forms in place of the shrinker](fixed-small-forms.md); [Any number outside a CSV file's table needs `rate_unit`](csv-numbers-outside-the-table.md); [Populations and journeys](journeys.md); [The on-sale, against a limit per client](on-sale.md) |
 | Load on a user's own service | [Running a user's own service](own-service.md); [A verdict on a user's service that can gate a release](release-gate.md); [Three false verdicts on a user's service](failures-that-are-not-overload.md); [Load over https](https-load.md); [Journeys and several hosts for a user's service](service-journeys.md) |
 | The library's cache and clients | [Moving the cache controls into the library](look-aside-cache.md); [Deadlines, retries and failover for RestClient](outgoing-http.md) |
 | The library's gate and adapters | [A gate that learns from outcomes](gate-redesign.md); [Admission for blocking services](worker-gate.md); [A concurrency limit that needs no size](adaptive-limit.md); [The cost of a permit](permit-cost.md); [A proxy for services that are not Java](proxy.md); [The gate, second design](gate-second-design.md); [The proxy's speed and its own overload, second round](proxy-speed.md) |
