@@ -45,3 +45,5 @@ Here both measures give the same order. Requests still understate the damage, be
 The single pool also left 128 holds unpaid, against 72 to 74 for the other fronts, which are the journeys that the warm-up and the run's end cut off.
 
 When people surge to five times their rate instead, the two measures disagree. The proxy lost 4,099 requests and 919 purchases. With the waiting room it lost 18,846 requests, nearly all of them polls, and no purchase.
+
+The shipped scenario, run once as four variants, ranked them the same way: 0, 351, 408 and 1,585 lost purchases.
