@@ -56,6 +56,22 @@ A chain with under 12 gateways or booking nodes is one cell. Its draws are uncha
 
 ## Results
 
+### 228 nodes against 43, at 45,000 requests/s
+
+**The target of twice the packets and CPU was missed.** These are `steady` with controls on, on a quiet machine of 32 EPYC vCPUs, from 5 to 15 s. The two chains alternated three times, and the single cell ran once. Packets are those of the
+loopback interface, which only riders use, since nodes on one host talk over Unix sockets.
+
+| | packets per request | CPU per request | sockets |
+|---|--:|--:|--:|
+| 43 nodes | 0.48 | 81 to 84 µs | 1,063 to 1,077 |
+| 228 nodes, one cell | 1.55 | 496 µs | 19,749 |
+| 228 nodes, 12 cells | 1.27 to 1.28 | 448 to 453 µs | 3,659 to 3,691 |
+
+Cells cut the sockets to 16 per node, against 25 in the default chain. But at this rate a gateway gets 625 requests/s, too few to batch on even one connection, so nearly every message still wakes a process.
+
+On 12 cores the same pair gave 257 and 107 µs, and 0.78 and 0.43 packets, which I first took for nearly the target. The large chain had saturated those cores, and waiting for a core batches messages. For the same reason a poll period of 4 ms
+showed no gain there (248 µs). That run does show that the chain can serve this load for half the CPU. The next thing to try is a period of 8 to 10 ms for sparse nodes, on a machine with spare cores.
+
 ### At 1.65 million requests/s
 
 A connection's packets depend only on its own traffic, so two cells at 275,000 requests/s stand for twelve at 1.65 million. These are single runs of `benchmarks/packet-cost` with three hosts on 12 cores, and count loopback packets too.
@@ -73,6 +89,15 @@ Only connections between hosts are paced. On 36 hosts nearly all are, which give
 A third of 93/186/373/116 shards took 10.5 cores at 15,000 requests/s, and 9.6 at 6,000. I had expected the cost to follow the rate. But an idle replica wakes 130 times a second and takes 0.027 cores, and an idle booking node
 probes its eight shards, so the whole chain takes about 16 cores without any load. A request then wakes five processes, none of which has enough traffic to batch. So `thousand-nodes` runs at 9,000 requests/s.
 Its shards serve 43 queries/s each. A tenfold slowdown of such shards broke `shed_latency` in the simulation, and a fivefold one no longer overloads them, so its trigger cuts the cache tier off.
+
+| two runs on 32 quiet vCPUs | controls off | controls on |
+|---|--:|--:|
+| Verdict | collapsed | recovered |
+| Lost requests: as shipped; seed 2 with a 15 s recovery window | 685,471; 277,561 | 64; 8 |
+| Late failures | 2,681,892; 1,051,410 | **358; 19** |
+| Cores of the nodes before the trigger | 21 | 23 |
+
+So `shed_latency` fails with controls on, and the command exits 1. A simulated third of the chain loses nothing. The cause was not traced. My guess is that the probes of 373 silent nodes use up the remaining cores; a `flush` would need none.
 
 ### What faults cost
 
