@@ -21,10 +21,17 @@ The simulation shows it with pauses of about 25 ms every 65 ms on two gateways, 
 | A constant learned share of 0.9 | 385,590 | 83% to 94% | 357 |
 | No bound on the slots | 332,960 | 95% to 100% | 0 |
 | The queue may always hold half of what was served in the last 100 ms | 457,054 | 69% to 79% | 879 |
-| **All of it** | 340,576 | 97% to 100% | 0 |
+| All of it | 340,576 | 97% to 100% | 0 |
+| As many as it served without a queue | 722,106 | 38% to 52% | 1,733 |
+| All of it, if a quarter was served without a queue | 499,388 | 59% to 74% | 138 |
+| **All of it, if a tenth was** | 428,132 | 72% to 93% | 60 |
 
 Without any bound, a loop under a small quota decodes its whole queue's room across several stalls, which the bound was added to prevent. The chosen bound follows what the loop really gets, for either cause of stalls.
 
-**Cost.** Twelve small gateways under a quota of 0.05 to 0.2 cores got 8 to 20 times their load for 4 s. Eight runs are identical, among them all six with a declared quota. The other four lose 121,428 requests instead of 124,356, and have 3% more late failures.
+**Cost.** The unconditional form landed first, and is the one that ran on the second cluster. Twelve small gateways under a quota of 0.05 to 0.2 cores lost 0.4% less with it, and eight of the runs were identical.
+But a gateway with an undeclared limit of 0.12 cores and a fourfold surge answered 4,635 requests/s instead of 4,989, as a mean of eight seeds, and in one seed it advertised 14% more than it answered. That failed `AdvertisedCapacityTest`.
+The chosen form answers 4,782 there, and advertises at most 4% more. Why a longer queue lowers that goodput was not traced.
+
+So this is half a fix. The unconditional form and a learned share that does not fall under steal time are the next things to combine.
 
 **Test.** `EventLoopQueueTest.stopsRefusingAfterAnOverloadAlthoughItsStallsContinue`.

@@ -71,6 +71,9 @@ public final class EventLoopQueue {
    */
   private static final double SLOTS_PER_TASK = 1.5;
 
+  /** A throttled loop that serves this share of its requests without a queue has spare CPU. */
+  private static final double MIN_UNQUEUED_SHARE = 0.1;
+
   private static final int MIN_PACED_SLOT_COUNT = 32;
 
   private static final long OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
@@ -104,9 +107,9 @@ public final class EventLoopQueue {
   /** With many sockets a refusal needs the system calls of an answer, so pacing saves little. */
   private long manySocketsEndNanos;
 
-  /** The requests that were served, queued or not, with a decay of {@link #RATE_WINDOW_NANOS}. */
-  private double servedCount;
-
+  // The requests that were served from the queue and without it, decaying over RATE_WINDOW_NANOS.
+  private double dequeuedCount;
+  private double unqueuedCount;
   private long servedNanos;
   private int lastTaskCount;
   private long reservedCount;
@@ -174,7 +177,7 @@ public final class EventLoopQueue {
         priority.equals(Priority.NORMAL) ? slotCount : countSlots(priority);
     if (reservedCount < (isRetry ? retrySlotCount : firstAttemptSlotCount)) {
       reservedCount++;
-      servedCount += isSaturated() ? 0 : 1;
+      unqueuedCount += isSaturated() ? 0 : 1;
       return true;
     }
     hasRefusedSlot |= !isRetry;
@@ -288,7 +291,7 @@ public final class EventLoopQueue {
     }
     lastTaskCount = taskCount;
     decayServedCount(nowNanos);
-    servedCount += taskCount;
+    dequeuedCount += taskCount;
     maxSlotCount = isPaced() ? countPacedSlots() : Long.MAX_VALUE;
     sliceBacklogNanos = getBacklogNanos() + unreadNanos;
     sliceLength = otherTasks.size();
@@ -297,19 +300,23 @@ public final class EventLoopQueue {
   }
 
   /**
-   * A throttled loop may always queue as many requests as it has just served. Otherwise it would
-   * refuse whatever arrives during a stall, and those refusals would prolong the overload at any
-   * utilization. See journal/steal-time.md.
+   * A throttled loop with spare CPU may queue as many requests as it has just served. Otherwise it
+   * would refuse whatever arrives during a stall, and those refusals would prolong the overload at
+   * any utilization. See journal/steal-time.md.
    */
   private long countPacedSlots() {
     decayServedCount(loop.readClock());
-    double roomCount = servedCount - otherTasks.size();
+    double servedCount = dequeuedCount + unqueuedCount;
+    double roomCount =
+        unqueuedCount > MIN_UNQUEUED_SHARE * servedCount ? servedCount - otherTasks.size() : 0;
     return (long)
         Math.max(MIN_PACED_SLOT_COUNT, Math.max(SLOTS_PER_TASK * lastTaskCount, roomCount));
   }
 
   private void decayServedCount(long nowNanos) {
-    servedCount *= StrictMath.exp((double) (servedNanos - nowNanos) / RATE_WINDOW_NANOS);
+    double decay = StrictMath.exp((double) (servedNanos - nowNanos) / RATE_WINDOW_NANOS);
+    dequeuedCount *= decay;
+    unqueuedCount *= decay;
     servedNanos = nowNanos;
   }
 
