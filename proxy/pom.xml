@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.marisol</groupId>
     <artifactId>marisol-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>marisol-proxy</artifactId>

@@ -17,22 +17,22 @@
     <dependency>
       <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-spring-boot</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-grpc</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-caffeine</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>io.lettuce</groupId>
@@ -42,7 +42,7 @@
     <dependency>
       <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-micrometer</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.eclipse.jetty.ee10</groupId>
