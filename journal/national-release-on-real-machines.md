@@ -63,3 +63,14 @@ Ideas that are left:
 - A leader whose host stalls keeps its role. Its timed stage loses capacity, which its followers cannot see.
 - A loop's learned share of the CPU falls with each stall, even if the stalls do not depend on its use.
 - 3.3 million requests/s, 228 nodes, uncooperative riders and a second lost machine have not been run.
+
+## The third cluster: questions
+
+One machine cannot carry any of these loads, and two earlier clusters left them open:
+
+1. Is a pair of runs valid if the generators have twice the hosts? Does a host's steal time follow its own load, so that more hosts lower it?
+2. What does a zone's loss cost, with cooperative riders and without?
+3. Do 228 nodes carry 1.65 million requests/s, and at how many packets per request?
+4. Do controls on carry 3.3 million requests/s?
+
+The first two need 24 machines of 8 cores. The last two need 36, which is the limit of the target, so 12 are added for them. A fault that these runs find can still be fixed before the release's figures are taken.
