@@ -154,3 +154,28 @@ One `calibrate` on 32 idle EPYC vCPUs, without steal, took 98 s.
 
 So the shipped costs overstate an idle machine by about 1.5 times, and by 2.4 in nodes with C2. The factor for C2 is back at its value of the earlier calibrations, which suggests that 0.76 was the busy host's doing.
 They were left as they are: they err toward a collapse, and seeded tests depend on them.
+
+## The costs, agreement and speed before the release of 0.5.0
+
+The shipped costs are fitted to the geometric mean of two calibrations, on a virtual AMD EPYC with JDK 25 and a busy host. They give 76% to 123% of a tier's use in
+eight of ten measurements, and 58% at least. In a quieter minute the same machine used about 40% less.
+
+Random incidents ran once on real processes and once simulated. No cost was fitted to them.
+
+| chain and costs | incidents | real collapses | same verdict | only the simulation fails | only real processes fail |
+|---|--:|--:|--:|--:|--:|
+| [The current ones](../benchmarks/simulation-agreement-recalibrated.csv) | 13 | 3 | 13 | 0 | 0 |
+| [0.4.0's, without the cost of waiting requests](../benchmarks/simulation-agreement.csv), on a 2.1 GHz Xeon | 60 | 10 | 57 | 2 | **1** |
+
+All three collapses of the first row are the store's, and its other ten incidents lost 32,175 requests on real processes and 35,387 simulated.
+The false pass is a booking node with a CPU limit, so confirm a result near a CPU limit on real processes.
+
+```sh
+for mode in real simulated; do benchmarks/simulation-agreement $mode runs/agreement 9400001 9400022; done    # the 13 are among these
+benchmarks/simulation-agreement report runs/agreement
+```
+
+`./marisol run cache-restart --simulate` takes 52 CPU seconds with controls on, and 213 with controls off, which includes the repeat and fits `-Xmx2g`.
+That is one run each on the same machine. 0.4.0, which charged no CPU, took 75 and 332 s beside it.
+
+`marisol sweep cache-restart` took about 2,400 CPU seconds on that machine. An incident of `marisol search` at 45,000 requests/s took about 40 s of one core, as the mean of 8.

@@ -57,3 +57,10 @@ Bookings that need a new connection are still lost like reads.
 | Connections on raw descriptors, without Netty's channels | At most a fifth of a request and 30% of a connection, for a second implementation of every limit and timeout |
 | Closing an idle connection without `shutdown` | 7% of a connection, but not of those that an overload abandons |
 | Closing with a reset | 12% of a connection. A client that has closed only its output could lose its response |
+
+## A gateway's cost and overload, on builds before 0.5.0
+
+`benchmarks/gateway-cost` measures a loop's CPU for a read from the edge cache: 2.4 µs over h2c, 17 over HTTP/1.1, and 66 with a new connection, on a busy AMD EPYC host.
+
+`benchmarks/gateway-load.sh` overloads one such core. At five times its capacity, release 0.4.0 answered 91,000 to 182,000 reads/s in time over h2c, and 20,000 to 23,000
+over HTTP/1.1. HAProxy 2.6 answered 11,000 to 15,000 and 16,000 to 18,000. No booking was refused, and up to 8% of the h2c refusals took over 50 ms.

@@ -58,3 +58,7 @@ can collapse for that reason alone.
 The unprotected surge is still invalid on a 4-core virtual machine, in three runs of three: the generator fell 0.3 to 1.6 s
 behind. Its one event loop took 0.34 of a core for the table lock's 1,800 connections a second, or 0.29 with C2, and the surge
 has three times as many. So C1 probably makes that case worse. A second generator and `POOL_SIZE=1` were not tried on it.
+
+## The chain as a model of the service
+
+`examples/seat-service/scenarios/table-lock-model.yaml` predicted 13,530 lost requests, and the service lost 13,133.

@@ -40,3 +40,25 @@ has its garbage collection loop.
 | Open-loop load, timed from the scheduled arrival | [wrk2](https://github.com/giltene/wrk2), [k6](https://github.com/grafana/k6) | A generator that falls behind makes the run invalid |
 | A checker of recorded histories, with `unknown` | [Maelstrom](https://github.com/jepsen-io/maelstrom) | It also judges goodput and recovery |
 | A simulated map, confirmed on processes | [Metafor](https://github.com/mpi-sws-rse/metafor) | The simulation runs the real service classes, not a model of them |
+
+## The boundaries against the papers'
+
+Simulated, in requests/s, from `marisol sweep SCENARIO --controls off --rows 0` on builds before 0.5.0. For `bronson-retries`:
+
+| the paper | the testbed |
+|---|---|
+| Stays failed at 280 | `collapsed` |
+| Is stable below 150 | Recovers at 149, not at 155 |
+| Recovers if the load falls below 150 | Recovers at 149, not at 154 |
+| Recovers with under 20 retries/s | Recovers with `off-with-retry-budget`, which allows 14/s |
+
+By Theorem 2 of Huang et al., a system never stays failed below its capacity divided by its maximum amplification.
+
+| scenario | Theorem 2 | hidden capacity | safe load | longest trigger survived |
+|---|--:|--:|--:|--:|
+| `huang-spike-retries` | 500 | 374 | 1,020 | 523 ms |
+| `huang-slowdown-retries` | 500 | 399 | 998 | 649 ms |
+| `huang-spike-cache` | 1,000 | 815 | 912 | 166 ms |
+| `huang-slowdown-cache` | 1,000 | 792 | 1,120 | 486 ms |
+
+The hidden capacities are lower because a run must recover within 60 s, and the theorem sets no time limit.

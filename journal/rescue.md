@@ -111,3 +111,20 @@ in two of four seeds. The scenario keeps the six steps, and now expects the coll
 With a ramp of 5 s, the chain without controls survived the start of the release. It collapsed at the end, when 45,000
 requests/s returned to the other days. That tested an artifact of the model, so the shipped scenario steps up at once
 and returns to the quiet rate.
+
+## Times to recover, on builds before 0.5.0
+
+Seconds from the switch to 90% goodput, at 45,000 requests/s on real processes. Each is one run on a shared 32-core AMD EPYC virtual
+machine with JDK 25, and passed all six promises. 0.0 means that this goodput held for the requests that arrived from the switch on.
+On 16 busy cores, four of the five were `invalid`; lower `--scale` there.
+
+| `cache-restart` | `store-slowdown` | `surge` | `retry-storm` | `cold-cache` |
+|--:|--:|--:|--:|--:|
+| 0.0 | 0.0 | 0.0 | 0.2 | 7.5 |
+
+```sh
+marisol run SCENARIO --controls rescue --scale 1 --set faults.0.at=5s --set recovery_window=10s --set duration=1s
+```
+
+`cold-cache` waits for the store to refill the cache. After a collapse of minutes, nodes that are out of CPU must first work off their
+backlog, which can take seconds.

@@ -43,3 +43,17 @@ segment for lack of buffer space, and the generator's connection was backing off
 With one of two gateways paused for 10 s, two of four runs had lost over 61,000 requests and were judged `degraded`. Four of four then recovered, with 35,617 to 35,910.
 The reset [failed the attempts since the resumption](reset-after-a-long-pause.md): 224 and 435 late failures in two runs. Checking every millisecond gave 158 to 288, and was not kept.
 `SocketsTest` covers the reset.
+
+## Incidents on virtual hosts, on builds before 0.5.0
+
+Runs with `--controls on` and a 2 or 3 s recovery window, on virtual hosts with 8 shared cores of varying speed and a tunnelled network. Four or six
+hosts carry 45,000 requests/s. Seventeen carry 450,000, with 17 nodes a tier and five shards. The safety promises always held, and every valid run recovered.
+
+| incident | requests lost in each run | other results |
+|---|---|---|
+| One of four hosts loses power for 20 s | 143, 4, 1 with its disks; 5, 0, 3 empty | It held two leaders |
+| One of three zones is cut off for 30 s | 0, 0, 0 | |
+| One of four hosts is capped at 10 Mbit/s for 10 s | 474, 384, 595 | 0 to 2 elections; `shed_latency` fails |
+| 16 busy loops run on one of 17 hosts for 10 s | 0, 0, 0 | `shed_latency` fails in one |
+| The same on 11 hosts | 950,907; `invalid` twice | `shed_latency` fails: 473,178 late failures. Generators on the other six can fall behind |
+| One shard is cut off for 10 s, on 17 hosts | 670,079; 669,835; 666,501 | All of that shard; `shed_latency` fails |

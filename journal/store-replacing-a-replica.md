@@ -114,3 +114,7 @@ a new machine under an old name, and with that the rules for duplicates.
 | 3 | 2 | 2 | 2 | A duplicate | 3.2 |
 | 3 | 1 | 2 | 3 | An exclusion | 2.0 |
 | 5 | 1 | 1 | 4 | | 0.6 |
+
+## The time of a rebuild
+
+A replica with 5 million bookings took 17 to 23 s to rebuild, in three runs on four cores at 1,000 requests/s.

@@ -17,8 +17,8 @@ import java.util.Optional;
 
 /**
  * A lower bound on what any controls lose to a run's arrivals and faults: the requests that no path
- * can answer in time, plus those of the others that the scarcest resource cannot serve. The
- * assumptions are in docs/least-loss.md. Immutable.
+ * can answer in time, plus those of the others that the scarcest resource cannot serve. See
+ * docs/least-loss.md. Immutable.
  *
  * <p>Every request needs a gateway. Unless it is a read that an edge cache can answer (see {@link
  * UncommonReads}), it also needs a booking node and the links between them. A booking also needs a
@@ -26,6 +26,12 @@ import java.util.Optional;
  * confirmed poll of its shard within {@code max_staleness}, and an answer from that shard if no
  * cache held its key at the start, or after a flush of all of them. An uncooperative rider needs a
  * reply from its first gateway, and a running gateway before its retries end.
+ *
+ * <p>No key is loaded before its first request. Service times and the hits of an edge cache are
+ * random, so each loss that depends on them is reduced by four standard deviations. A fault counts
+ * from 1 ms after its start, or from 250 ms on real processes. With journeys, all riders count as
+ * cooperative, with the longest timeout. The bound depends on the controls only through {@code
+ * edge-cache}, and through which replica held a role such as {@code store-0-leader}.
  */
 public final class LossBound {
   final RunDescription run;

@@ -7,7 +7,21 @@ import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.summary.SummaryMerger;
 
-/** Checks the {@code no_double_sale} promise. */
+/**
+ * Checks the {@code no_double_sale} promise.
+ *
+ * <p>A booking holds the seat in its acknowledgement or read-back. The promise fails if:
+ *
+ * <ul>
+ *   <li>two bookings hold one seat, or one booking holds two;
+ *   <li>a booking holds a seat that does not exist, or that it did not request;
+ *   <li>a booking got a 409 and exists, or two of its answers disagree;
+ *   <li>{@code seat_taken} arrived before the seat's booking was first sent, or the seat has no
+ *       booking;
+ *   <li>{@code sold_out} arrived before a booking for every seat had been sent;
+ *   <li>a reply contradicts its request.
+ * </ul>
+ */
 final class DoubleSaleCheck {
   final Findings findings = new Findings();
   long soldSeatCount;

@@ -4,7 +4,13 @@ import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.summary.SummaryMerger;
 
-/** Checks the {@code durability} promise, and resolves unknown outcomes. */
+/**
+ * Checks the {@code durability} promise, and resolves unknown outcomes.
+ *
+ * <p>It fails if an acknowledged booking is absent or has another seat or rider, or if a booking
+ * exists that got a 503 on every attempt. It is unknown if a booking without a 409 could not be
+ * read back or none was answered, and does not apply to a run without bookings.
+ */
 final class DurabilityCheck {
   final Findings findings = new Findings();
   long acknowledgedCount;

@@ -7,7 +7,20 @@ import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.summary.SummaryMerger;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the {@code staleness} promise, each reply in constant time. */
+/**
+ * Checks the {@code staleness} promise, each reply in constant time.
+ *
+ * <p>It covers every 200, and reads of the most booked keys after the run. It is unknown without a
+ * 200, and fails if a reply:
+ *
+ * <ul>
+ *   <li>has an {@code age_ms} above the bound, or was accepted although {@code age_ms} plus its
+ *       round trip is above it;
+ *   <li>omits a booking that was acknowledged more than {@code age_ms} before the read was sent;
+ *   <li>shows a seat as sold for which no existing booking had been sent;
+ *   <li>contradicts its request.
+ * </ul>
+ */
 final class StalenessCheck {
   final Findings findings = new Findings();
   long replyCount;

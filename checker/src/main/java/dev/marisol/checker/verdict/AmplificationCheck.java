@@ -16,7 +16,13 @@ import dev.marisol.checker.traffic.Traffic;
 import java.util.List;
 import java.util.Locale;
 
-/** Checks the {@code amplification} promise over every 10 s window, sliding by 100 ms. */
+/**
+ * Checks the {@code amplification} promise over every 10 s window, sliding by 100 ms.
+ *
+ * <p>Replicas report their query count every 100 ms, and the queries between two reports are
+ * divided as the riders' attempts are. If a running replica is silent for 2 s, the promise is
+ * unknown, unless a later report shows that its queries fit every window.
+ */
 public final class AmplificationCheck {
   private static final double BOUND = 1.1;
   private static final long WINDOW_NANOS = 10 * Nanos.SECOND;

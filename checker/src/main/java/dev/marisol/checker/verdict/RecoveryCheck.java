@@ -30,7 +30,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Gives the verdict of a valid run, and checks the {@code recovery} promise. */
+/**
+ * Gives the verdict of a valid run, and checks the {@code recovery} promise.
+ *
+ * <p>A shard is collapsed while it loses over half of its reads or bookings, and at least five, in
+ * a window of 1 s that widens until it holds nine. That delays the recovery, and rules it out after
+ * the recovery window. A waiting room that serves at capacity but has not emptied is degraded.
+ *
+ * <p>The promise does not apply if the mean offered load after the trigger exceeds both the earlier
+ * load and 80% of the earlier advertised capacity, by four standard errors. Nor does it if a kill
+ * removed a whole tier, a shard's majority, or capacity that the load needs.
+ */
 public final class RecoveryCheck {
   private static final double COLLAPSED_GOODPUT = 0.5;
 

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 /**
  * Finds the time from which the goodput of every class of requests stays at 90% of its pre-trigger
  * level. A window starts every 100 ms, so that the result does not depend on their alignment.
+ *
+ * <p>A window lasts 1 s. For sparse traffic it widens until it holds 200 requests, or lasts 10 s
+ * and holds 20, or lasts 60 s. It fails only if it lost at least three requests, or all of them.
  */
 final class RecoveryTime {
   private static final double RECOVERED_SHARE = 0.9;

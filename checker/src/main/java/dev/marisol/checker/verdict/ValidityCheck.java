@@ -9,7 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Finds the conditions of the hosts, faults and pre-trigger period that make a run invalid. */
+/**
+ * Finds the conditions of the hosts, faults and pre-trigger period that make a run invalid.
+ *
+ * <p>The goodput before the trigger must be at least 99%, and 90% for each population. A host must
+ * have 128 MiB available, and its CPU must not be 97% busy for 5 s outside its {@code external}
+ * faults and outages. A node may die unplanned only with its host. Every fault and action must have
+ * started, and its end must be confirmed.
+ */
 public final class ValidityCheck {
   /** The start of each reason that is about the goodput before the trigger. */
   public static final String UNHEALTHY_START = "goodput before the trigger";

@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe, if the stores, the loader and the builder's other arguments are. Its work runs on
  * the threads that call it and that complete their stages, so it can be confined to an event loop.
  *
+ * <p>An instance does not go back to a value that was loaded over 5 ms before one that it has
+ * returned. If clock skew leaves the order of two values open, it loads the key again, after
+ * waiting for a lagging replica if the deadline allows. In a gRPC service, the call of an
+ * asynchronous loader is cancelled at the load's deadline.
+ *
  * @param <K> the key type, with {@code equals} and {@code hashCode}
  * @param <V> the value type
  */

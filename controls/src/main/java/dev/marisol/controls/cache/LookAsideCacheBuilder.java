@@ -103,6 +103,12 @@ public final class LookAsideCacheBuilder<K, V> {
   /**
    * Sets which of the loader's exceptions leave an expired entry in use, besides sheds, timeouts
    * and connection failures. Any other exception removes the entry, since its row may be deleted.
+   *
+   * <p>These always count as transient: a shed, a timeout, a cancellation, a rejected task, a
+   * socket error, a closed JDBC connection, a transient or recoverable {@code SQLException},
+   * SQLSTATE 55P03 or class 08, 40, 53 or 57, an I/O error or 429, 502, 503 or 504 from Spring's
+   * HTTP clients, and gRPC's {@code CANCELLED}, {@code DEADLINE_EXCEEDED}, {@code
+   * RESOURCE_EXHAUSTED} or {@code UNAVAILABLE}.
    */
   public LookAsideCacheBuilder<K, V> staleOn(Predicate<? super Throwable> isTransient) {
     requireNonNull(isTransient, "isTransient");

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
-/** The limits of the HTTP server and client, as docs/rider-api.md lists them. */
+/** The limits of the HTTP server and client. docs/rider-api.md lists the main ones. */
 final class HttpLimits {
   /** 8,192 that execute requests, and the {@link ConnectionTable}'s reserve for refusals. */
   static final int MAX_CONNECTIONS = 9216;

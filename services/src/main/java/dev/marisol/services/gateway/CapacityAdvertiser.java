@@ -30,6 +30,9 @@ import java.util.TreeSet;
  * Computes the chain's capacity from the nodes' reports: the answered request rate divided by the
  * utilization of the busiest shard or tier, within the {@link RefillBound}. While the chain is
  * saturated, it is the answered rate. See journal/advertised-capacity.md.
+ *
+ * <p>The result is low at a low load, because misses, and under a CPU quota the cost of polls, are
+ * taken as proportional to requests. A {@code cpu_limit} fault shows only once a node is throttled.
  */
 final class CapacityAdvertiser {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
