@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -72,6 +73,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   private boolean awaitsContinue;
   private boolean hasResponseBegun;
   private boolean isClosing;
+  private boolean resetsOnClose;
   private long idleSinceNanos;
 
   private Http1ClientConnection(Channel channel, ProxyLoop loop) {
@@ -222,6 +224,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
         headers.addValid(HttpHeaderNames.CONTENT_LENGTH, HttpHeaderValues.ZERO);
       } else if (isHttp10) {
         isKeptAlive = false;
+        setResetOnClose(true);
       } else {
         headers.addValid(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
       }
@@ -232,6 +235,17 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       headers.addValid(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (isHttp10) {
       headers.addValid(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+  }
+
+  /**
+   * A client takes a body without a length for complete at an orderly close. So until all of it is
+   * written, any close resets the connection, even the one at the end of the process.
+   */
+  private void setResetOnClose(boolean newValue) {
+    if (resetsOnClose != newValue && channel.isActive()) {
+      resetsOnClose = newValue;
+      channel.config().setOption(ChannelOption.SO_LINGER, newValue ? 0 : -1);
     }
   }
 
@@ -267,6 +281,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
         .addListener(
             written -> {
+              setResetOnClose(resetsOnClose && !written.isSuccess());
               if (lingers && written.isSuccess()) {
                 idleSinceNanos = loop.getCoarseNanos() - Limits.CLIENT_IDLE_NANOS + LINGER_NANOS;
                 ((DuplexChannel) channel).shutdownOutput();
@@ -311,7 +326,12 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     handler = null;
     isClosing = true;
     writer.flushNow();
-    channel.close();
+    if (resetsOnClose) {
+      // This skips the TLS handler, whose close_notify is an orderly close.
+      channel.pipeline().firstContext().close();
+    } else {
+      channel.close();
+    }
   }
 
   @Override

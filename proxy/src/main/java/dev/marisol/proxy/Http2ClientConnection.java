@@ -4,6 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -11,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.ReferenceCountUtil;
 import java.util.Objects;
 
 /** An HTTP/2 connection from a client. */
@@ -24,6 +29,7 @@ final class Http2ClientConnection extends Http2Endpoint {
 
   private final RequestRewriter rewriter;
   private boolean isDraining;
+  private boolean isOutputClosed;
   private long drainStartNanos;
 
   private final class RequestStream extends EndpointStream<RequestHandler> implements ClientStream {
@@ -97,17 +103,43 @@ final class Http2ClientConnection extends Http2Endpoint {
     } else if (loop.isDraining() && !isDraining) {
       isDraining = true;
       drainStartNanos = nowNanos;
-      handler.goAway(
-          getContext(),
-          Integer.MAX_VALUE,
-          Http2Error.NO_ERROR.code(),
-          Unpooled.EMPTY_BUFFER,
-          channel.newPromise());
-      channel.flush();
+      sendGoAway(Integer.MAX_VALUE);
     } else if (isDraining
+        && !isOutputClosed
         && nowNanos - drainStartNanos >= GOAWAY_DELAY_NANOS
         && connection.numActiveStreams() == 0) {
-      channel.close();
+      closeOutput();
+    }
+  }
+
+  /**
+   * Leaves the close to the client. It sends WINDOW_UPDATE frames while it reads, which a closed
+   * socket would answer with a reset, discarding the responses that the kernel still holds.
+   */
+  private void closeOutput() {
+    isOutputClosed = true;
+    // A reply to a later frame could not be written, and that failure would close the channel.
+    channel.pipeline().addFirst(new InputDiscarder());
+    sendGoAway(connection.remote().lastStreamCreated())
+        .addListener(written -> ((DuplexChannel) channel).shutdownOutput());
+  }
+
+  private ChannelFuture sendGoAway(int lastStreamId) {
+    ChannelFuture written =
+        handler.goAway(
+            getContext(),
+            lastStreamId,
+            Http2Error.NO_ERROR.code(),
+            Unpooled.EMPTY_BUFFER,
+            channel.newPromise());
+    channel.flush();
+    return written;
+  }
+
+  private static final class InputDiscarder extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ReferenceCountUtil.release(message);
     }
   }
 }
