@@ -1,5 +1,7 @@
 package dev.marisol.testbed.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.fairness.ClientIdentity;
 import dev.marisol.controls.fairness.ClientRanker;
@@ -25,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -212,8 +215,10 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
 
   private static SecretKey readKey(Field field, Path file) {
     try (InputStream input = Files.newInputStream(file)) {
-      byte[] key = input.readNBytes(MAX_KEY_BYTES + 1);
-      if (key.length < WaitingRoom.MIN_KEY_BYTES || key.length > MAX_KEY_BYTES) {
+      String text = new String(input.readNBytes(MAX_KEY_BYTES + 1), ISO_8859_1);
+      // Copies of one secret can differ in their line end, and would reject each other's tickets.
+      byte[] key = StringUtils.stripEnd(text, "\r\n").getBytes(ISO_8859_1);
+      if (key.length < WaitingRoom.MIN_KEY_BYTES || text.length() > MAX_KEY_BYTES) {
         throw field.createError(
             "must be a file of %d to %d secret bytes"
                 .formatted(WaitingRoom.MIN_KEY_BYTES, MAX_KEY_BYTES));
@@ -228,10 +233,14 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
     return readList(field, MAX_ROUTES_PER_KEY, RoutePattern::parse);
   }
 
-  /** Reads a list, or a single value as a list of one. */
+  /** Reads a list, or a single value whose entries commas separate, as in an option. */
   private static <T> List<T> readList(Field field, int maxCount, Function<String, T> parser) {
     List<Field> elements =
-        field.value() instanceof Value.Scalar ? List.of(field) : field.readList();
+        field.value() instanceof Value.Scalar scalar
+            ? Arrays.stream(field.readText().split(",", -1))
+                .map(text -> new Field(field.path(), new Value.Scalar(scalar.origin(), text)))
+                .toList()
+            : field.readList();
     if (elements.size() > maxCount) {
       throw field.createError("must have at most " + maxCount + " entries");
     }

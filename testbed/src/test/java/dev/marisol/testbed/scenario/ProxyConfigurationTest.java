@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,26 @@ class ProxyConfigurationTest {
 
     assertThat(readSettings(yaml.replace("\n", "\r\n"), Map.of()))
         .isEqualTo(ProxyConfiguration.read(null, options).settings());
+  }
+
+  @Test
+  void singleValueInTheFileIsSplitAtCommasAsAnOptionIs() throws IOException {
+    String yaml = "listen: 127.0.0.1:8080\nupstream: %s\nexempt: %s\ncritical: %s\n";
+
+    assertThat(readSettings(yaml.formatted("a:1,b:2", "/up,/ready", "/pay, PUT /hold"), Map.of()))
+        .isEqualTo(
+            readSettings(
+                yaml.formatted("[a:1, b:2]", "[/up, /ready]", "[/pay, PUT /hold]"), Map.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n"})
+  void lineEndOfTheKeyFileIsNoPartOfTheKey(String lineEnd) throws IOException {
+    Files.writeString(directory.resolve("key"), "0123456789abcdef" + lineEnd);
+
+    assertThat(
+            readSettings(REQUIRED_KEYS + "waiting_room_key: key", Map.of()).clients().ticketKey())
+        .isEqualTo(new SecretKeySpec("0123456789abcdef".getBytes(US_ASCII), "HmacSHA256"));
   }
 
   @Test
