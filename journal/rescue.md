@@ -106,6 +106,8 @@ to work, and 0.2.0 shipped that as `recovered`. But that run ended 26 s after th
 collapses again at 122 s, about one TTL after the largest wave of fills. Seeds 2 to 4, run for 195 s, all end at 0% too. Nine smaller steps held
 in two of four seeds. The scenario keeps the six steps, and now expects the collapse.
 
+Shortly before 0.5.0, the six steps were at a tipping point. Simulated for 145 s and for 195 s, seeds 1 and 4 recovered, and seeds 2 and 3 collapsed.
+
 ## The evening release
 
 With a ramp of 5 s, the chain without controls survived the start of the release. It collapsed at the end, when 45,000
