@@ -1,4 +1,4 @@
-The rule for notes without a number was replaced: see outside-check-of-verdicts.md.
+The rule for notes without a number was replaced twice: see outside-check-of-verdicts.md, and the last section.
 
 # Any number outside a CSV file's table needs `rate_unit`
 
@@ -24,3 +24,13 @@ now states it. This list fails safe: any other name asks. The three formats were
 **Cost.** "2 million riders", "Release 2027" and a path such as `/404` need `rate_unit`. A note with no number and an unknown word, such as "TPM" or "in Tausend", is only printed; 0.4.0 refused those two under `rate`.
 
 **Tests.** `RateCsvTest`. `refusesAnyNoteWithANumber` draws numbers in arbitrary surroundings and five positions.
+
+## Any unknown word
+
+`in lakh` above the header `rps` was still only printed, and the load was 100,000 times too low. So was `in lakh` beside a second note that stated the unit.
+
+**Rule.** A note needs `rate_unit` if it has a word that the reader does not know, whatever the header states. The list of known words fails safe: a missing word costs one key, where a missing multiplier cost a wrong rate.
+A series that is named by its query is exempt, since the query defines its unit, and CloudWatch and Datadog write labels of their own around it. A number in such a file is still refused.
+
+**Cost.** A title such as "Evening release", and a column of host names or remarks, now need `rate_unit`. Seven notes that `RateCsvTest` expected to be ignored are now expected to be refused, and three files have known words in place of free text.
+`refusesANoteWithAnUnknownWordUnlessRateUnitIsSet` failed before in all 12 cases.

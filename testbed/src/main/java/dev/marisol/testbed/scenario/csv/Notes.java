@@ -8,9 +8,9 @@ import org.apache.commons.lang3.StringUtils;
 
 /**
  * Checks the texts outside a file's series, such as titles, comments and footers. No list of
- * phrases covers every way to state a unit, so any number in a note needs {@code rate_unit}. A note
- * without a number is read as a header would be, and must not contradict the rates. If nothing
- * states the unit, any word of a note could be that unit.
+ * phrases covers every way to state a unit or a multiplier, so any number or unknown word in a note
+ * needs {@code rate_unit}. Other notes are read as a header would be, and must not contradict the
+ * rates.
  */
 final class Notes {
   /** A date or a clock time, such as an export's time stamp. */
@@ -34,6 +34,10 @@ final class Notes {
 
   /** Excel's first line, which names the delimiter, and a text without letters. */
   private static final Pattern NO_WORDS = Pattern.compile("sep=|\\P{L}*");
+
+  /** Words that name a part of the file or its date, and say nothing about the rates. */
+  private static final Set<String> LAYOUT_WORDS =
+      Set.of("comment", "exported", "for", "note", "notes", "series", "unit");
 
   private static final String ADVICE =
       ", which may describe the rates; set workload.rate_csv.rate_unit (per_second for"
@@ -82,6 +86,19 @@ final class Notes {
     for (Cell note : notes) {
       if (!RateColumn.isMissing(note) && !NO_WORDS.matcher(removeTimeStamps(note)).matches()) {
         throw new RateCsvException(note, "is free text beside a header without a unit" + ADVICE);
+      }
+    }
+  }
+
+  /** Refuses {@code note} if it has an unknown word, which could be a unit or a multiplier. */
+  static void requireKnownWords(Cell note) {
+    String text = removeTimeStamps(note);
+    if (RateColumn.isMissing(note) || NO_WORDS.matcher(text).matches() || isUnit(note)) {
+      return;
+    }
+    for (String word : RateLabel.parseNote(text).unknownWords()) {
+      if (!NO_WORDS.matcher(word).matches() && !LAYOUT_WORDS.contains(word)) {
+        throw new RateCsvException(note, "has the unknown word \"%.40s\"".formatted(word) + ADVICE);
       }
     }
   }

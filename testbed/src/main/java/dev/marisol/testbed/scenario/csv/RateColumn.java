@@ -133,6 +133,10 @@ record RateColumn(
     if (isUnitAssumed) {
       Notes.requireNoFreeText(freeTexts);
     }
+    // A query defines its result, and its export has the tool's own labels around the series.
+    if (findQueryUnit().isEmpty()) {
+      freeTexts.forEach(Notes::requireKnownWords);
+    }
   }
 
   /** A column called {@code value} is named by the query beside it, as Datadog exports it. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -45,17 +46,17 @@ class RateCsvTest {
         "sep=,\nTime,Requests\n1799431200000,900.5 req/s\n1799431230000,\n1799431260000,45.2K req/s\n",
         "Series;Time;RPS\napi;2027-01-08T18:00:00Z;900.5\napi;2027-01-08T19:01:00+01:00;4.52E+04\n",
         "sep=;\nZeit;Rate\n18:00:00;900,5\n18:01:00;45.200\nSumme;46.100,5\n",
-        "Evening release\n\nZeit;Requests/s\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
+        "Forecast\n\nZeit;Requests/s\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
         "time\trate\n1/18/2027 11:59 PM\t900.5\n1/18/2027 11:59:30 PM\tnull\n1/19/2027 12:00 AM\t45 200\n",
         "Time,200\n18:00:00,900.5/s\n18:01:00,45200 rps\n",
-        "# exported, 2027-01-08\nEvening release,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
+        "# exported, 2027-01-08\nExpected load,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
         "time (s),rate\n0,900.5\n60,\"45,200\"\n",
         "minute,requestsPerMinute\n0,54030\n1,2712000\n",
         "elapsedMs,throughput_rpm\n0,54030\n60000,2712000\n",
         "timestamp,req/s\n1799431200000000,900.5\n1799431260000000,45200\n",
         "rate,minutes\n45200,6\n900.5,5\n",
         "s,K req/s\n0,0.9005\n60,45.2\n",
-        "Thousands of requests per second\ns,K req/s,note\n0,0.9005,start\n60,45.2,\n",
+        "Thousands of requests per second\ns,K req/s,note\n0,0.9005,peak\n60,45.2,\n",
         "s,kRPS\n0,0.9005\n60,45.2\n",
         "s,kreq/s\n0,0.9005\n60,45.2\n",
         "s,req/s (k)\n0,0.9005\n60,45.2\n",
@@ -260,21 +261,43 @@ class RateCsvTest {
     }
   }
 
+  /** An unknown word could be a multiplier or a unit, whatever the header and other notes state. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "sum(rate(http_requests_total[5m]))",
+        "in lakh",
+        "in Tausend",
+        "万",
+        "per node",
+        "Evening release",
         "with an increase (forecast)",
         "hits/s",
         "Daily export of GET /api/m",
         "dates are d/m/y",
         "as per the forecast",
+        "gateway-3 in us-east-1",
+        "host_name {job=gateway}"
+      })
+  void refusesANoteWithAnUnknownWordUnlessRateUnitIsSet(String note) throws IOException {
+    List<String> texts = new ArrayList<>(listFilesWithNote("rps", note));
+    texts.add("%s\ns,load\n0,900.5 req/s\n60,45200 req/s\n".formatted(note));
+    texts.add("requests per second\n%s\ns,rate\n0,900.5\n60,45200\n".formatted(note));
+
+    for (String text : texts) {
+      assertThatThrownBy(() -> readText(text, createColumnOptions(null)), text)
+          .hasMessageContainingAll(note, "rate_unit", "rate_factor");
+      assertThat(readText(text, createColumnOptions(RateUnit.PER_SECOND))).isEqualTo(EXPECTED_ROWS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(rate(http_requests_total[5m]))",
         "total requests per second",
         "sum by (job) (irate(http_requests_total{code=200}[$__rate_interval]))",
         "Exported 2027-01-08 18:00",
-        "Forecast for 8 January 2027",
-        "gateway-3 in us-east-1",
-        "host_name {job=gateway}"
+        "Forecast for 8 January 2027"
       })
   void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
     for (String text : listFilesWithNote("rps", note)) {
@@ -298,7 +321,7 @@ class RateCsvTest {
   void listsEverySkippedRow() throws IOException {
     String text = "Forecast,\n\ns,rps\n0,1\n# restart\n5,\nlater,\n10,2\nTotal,3\n";
 
-    assertThat(readContents(text, INFERRED).skippedRows())
+    assertThat(readContents(text, createColumnOptions(RateUnit.PER_SECOND)).skippedRows())
         .containsExactly(
             entry(1L, "Forecast"),
             entry(5L, "# restart"),
