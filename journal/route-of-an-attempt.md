@@ -23,3 +23,7 @@ defers a reply, the route is missing and the promise is `unknown` again, never w
 
 **In the checker.** The route only decides what was undecided, and can withdraw the excuse of a delay. Nothing that failed before passes now. So a refusal behind a restarted
 node that is not its key's home still fails, although the route shows it: excusing it would have widened an exemption.
+
+**Any node of the route.** That limit failed a correct chain, since a gateway sends some of a busy node's keys to others, and cannot know which node is about to restart. The home node only ever stood in for the unknown route.
+A recorded route now decides alone: an undetectable fault of any node on it can excuse the refusal. Without a route nothing changed. `ExemptionTest` had expected `fail` for this case. It now expects `pass`, and has four new cases that must still fail:
+a route that avoids the restarted node, an empty route, an unknown route, and an attempt sent after the restart could be detected.

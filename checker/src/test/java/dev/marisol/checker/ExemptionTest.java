@@ -517,7 +517,12 @@ class ExemptionTest extends RunTest {
     "RESTART, booking-0, 14900, none, FAIL",
     "RESTART, booking-0, 14900, , UNKNOWN",
     "RESTART, booking-0, 17000, 0, FAIL",
-    "RESTART, booking-1, 14900, 0 1, FAIL",
+    "RESTART, booking-1, 14900, 0 1, PASS",
+    "RESTART, booking-1, 14900, 1, PASS",
+    "RESTART, booking-1, 14900, 0, FAIL",
+    "RESTART, booking-1, 14900, none, FAIL",
+    "RESTART, booking-1, 14900, , FAIL",
+    "RESTART, booking-1, 17000, 0 1, FAIL",
     "DELAY, booking-0, 17000, 0, PASS",
     "DELAY, booking-0, 17000, 1, FAIL"
   })

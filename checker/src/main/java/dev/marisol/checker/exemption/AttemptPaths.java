@@ -122,8 +122,8 @@ final class AttemptPaths {
 
   /**
    * Exempts the failure if faults, detected or not, explain it on every path, and undetectable ones
-   * on any. If those explain it on the home path alone, the attempt's route decides. Without a
-   * recorded route it is undecided, since the attempt may have bypassed that node.
+   * on any, or if those explain it on a path of the attempt's route. Without a recorded route it is
+   * undecided if they explain it on the home path, since the attempt may have bypassed that node.
    *
    * @param electionNanos time that an election can have added on every path
    */
@@ -134,12 +134,13 @@ final class AttemptPaths {
         && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
       return Timeliness.EXEMPT;
     }
-    if (homePath == Attempt.UNKNOWN_NODE
-        || !mayHaveTaken(homePath)
-        || !explainsFailure(undetectable, homePath, electionNanos)) {
+    boolean hasRoute = attempt.route() != null;
+    if (streamPaths()
+        .filter(path -> hasRoute ? mayHaveTaken(path) : path == homePath)
+        .noneMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
       return Timeliness.LATE;
     }
-    return attempt.route() == null ? Timeliness.UNDECIDED : Timeliness.EXEMPT;
+    return hasRoute ? Timeliness.EXEMPT : Timeliness.UNDECIDED;
   }
 
   private boolean mayHaveTaken(int path) {
