@@ -47,3 +47,13 @@ The single pool also left 128 holds unpaid, against 72 to 74 for the other front
 When people surge to five times their rate instead, the two measures disagree. The proxy lost 4,099 requests and 919 purchases. With the waiting room it lost 18,846 requests, nearly all of them polls, and no purchase.
 
 The shipped scenario, run once as four variants, ranked them the same way: 0, 351, 408 and 1,585 lost purchases.
+
+## An expired token that shows as a redirect
+
+A service that answers an expired session with a redirect to its login page was `collapsed`. Now a redirect counts as a rejection of the credentials, as a 401 does, unless that kind of request also got redirects before the trigger.
+The run is then `invalid`, and says why. The rule covers a redirect that is a failure, and one that is followed to a page without the expected body. Three new cases of `ExternalServiceTest` failed before.
+
+**Cost.** A service that stays overloaded and redirects to an apology page is `invalid` too. The record has no `Location`, so the two look the same. Neither passes.
+
+**Not built.** Logging in again after a redirect: the page that it names is rarely the path of `service.login`, and repeating a POST whose redirect meant success could order twice.
+So the token is still not renewed, and a login page with the expected status counts as an answer unless `expect` tests the body.
