@@ -83,3 +83,20 @@ At one capacity, one seed collapsed and two did not.
 
 So each expiry is a draw, whose odds fall as the entries spread out, and the first one's queue does not bound the next. Covering two lifetimes would only move the error, and double the extension. It was not built.
 More seeds find such a chain sooner than a longer run does, and `sweep` runs all of them near a boundary.
+
+### A margin at the first expiry
+
+The next guess was that the first expiry shows how close the chain came, so that a run could be `invalid` above some utilization or queue. The same chain ran for 115 s, which is four expiries,
+53 times: store capacities of 300 to 400 queries/s, and seeds 1 to 14. The figures are of the worst second of the first expiry.
+
+| outcome | runs | busiest shard | store's queue |
+|---|--:|--:|--:|
+| Collapsed at the first expiry | 13 | 100% | 10 s |
+| Collapsed at the second (capacity 330, seed 1) | 1 | 78% | 7 ms |
+| Collapsed at the third (capacity 320, seed 12) | 1 | 71% | 8 ms |
+| Never collapsed | 38 | 58 to 92% | up to 119 ms |
+
+The two false passes lie in the middle of the true ones. A limit that catches both also refuses 18 of the 38 by utilization, or 21 by the queue, and would be fitted to two runs. A second TTL catches only one.
+A simulation could be repeated with a slower store, as it is with other CPU costs. That leaves real runs as they are and lowers every safe load, and was not built.
+
+So the bug is open. `RelapseTest.isNotRecoveredIfTheSecondExpiryCollapsesTheChain` is expected to fail.

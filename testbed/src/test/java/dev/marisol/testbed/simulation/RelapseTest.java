@@ -7,12 +7,14 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testing.SlowSimulation;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SlowSimulation
 class RelapseTest {
@@ -105,6 +107,40 @@ class RelapseTest {
         SmallScenarios.simulateAndCheck(document.resolve(), "off", directory, SimulationHooks.NONE);
 
     assertThat(result.verdict()).isIn(Verdict.COLLAPSED, Verdict.DEGRADED);
+  }
+
+  /** The day's entries expire at about 28 s, which the chain survives, and at about 53 s. */
+  @Test
+  @ExpectedToFail(
+      value = "The first expiry looks the same in chains that survive the later ones",
+      withExceptions = AssertionError.class)
+  void isNotRecoveredIfTheSecondExpiryCollapsesTheChain(@TempDir Path directory) throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+            inventory: {trains: 300, days: 2}
+            workload: {rate: 4000, booking_share: 0.002, train_skew: 0, day_skew: 4}
+            rider: {retries: 0}
+            cache: {ttl: 25s}
+            store: {capacity: 330}
+            duration: 1s
+            recovery_window: 2s
+            faults: [{at: 3s, type: release, day: 0, share: 0.08, duration: 5s}]
+            """,
+            "test");
+
+    assertThat(recoversWithoutControls(document, directory))
+        .isEqualTo(recoversWithoutControls(document.withAssignment("duration=60s"), directory));
+  }
+
+  private static boolean recoversWithoutControls(ScenarioDocument document, Path parentDirectory)
+      throws Exception {
+    Path directory = Files.createTempDirectory(parentDirectory, "run");
+    return SmallScenarios.simulateAndCheck(
+                document.resolve(), "off", directory, SimulationHooks.NONE)
+            .verdict()
+        == Verdict.RECOVERED;
   }
 
   @ParameterizedTest
