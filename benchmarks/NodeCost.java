@@ -141,7 +141,7 @@ public final class NodeCost {
   private Process startNode(Tier tier) throws Exception {
     double chainRate = (double) rate * settings.topology().countNodes(tier);
     List<String> command =
-        new ArrayList<>(JvmCommand.buildNodeCommand(settings, tier, chainRate, 2, false));
+        new ArrayList<>(JvmCommand.buildNodeCommand(settings, tier, chainRate, 0, 2, false));
     command.remove(command.size() - 1);
     Arrays.stream(System.getenv().getOrDefault(tier + "_OPTIONS", "").split(" "))
         .filter(option -> !option.isEmpty())

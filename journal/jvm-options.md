@@ -120,3 +120,17 @@ One cache node with Serial and C1, until it listens, on a busy machine:
 
 The dynamic archive gives the same gain as the AOT cache on both JDKs. The runner trains it in the background, so only
 a cluster of compact nodes waits for it. The self warm-up adds 100–300 ms to a restart, mostly class loading.
+
+## Replicas that serve mostly bookings
+
+A replica's rate was taken as a tenth of its shard's share of the requests, so one that served only bookings kept C1 up to 40,000 a second. It is now the share of bookings, if that is higher.
+
+One shard of one replica, 24,000 bookings/s for 30 s with controls on, on 3 cores and JDK 25, in turn:
+
+| | replica's cores, first 10 s | last 10 s | p99 of the worst second |
+|---|---|---|---|
+| C1 | 0.70, 0.70, 0.76 | 0.72, 0.76, 0.73 | 34, 102, 86 ms |
+| C2 | 0.61, 0.61, 0.57 | 0.52, 0.50, 0.49 | 50, 120, 50 ms |
+
+No run lost a request: these cores could not offer a rate that fills the replica. With three replicas at 8,000/s, one run each, C2 cost more in the first 10 s (0.76 cores against 0.54) and less in the last (0.53 against 0.66).
+`TierCostsTest` checks the choice. A `release` with its own `booking_share` does not count, as no surge does.

@@ -112,4 +112,3 @@ One run each at 200,000 rider attempts/s, against 2,228 ns in the gateway and 71
 - The gateway waits for memory. The next step is to keep a call's whole state in its connection's ring, and copy it forward at each retry, so that every access is sequential. The HTTP stream, the pool's slot and the gateway's own request would have to join that record.
 - The rest of both profiles is flat, with no method over 2%. Without speculative traps, every interface call keeps a fallback, and its arguments escape.
 - A booking node's calls to the store still use the client stack, and are most of its pauses. A healthy request still allocates its message, context and frames.
-- `JvmProfile` still ignores the share of bookings when it chooses a replica's compiler.

@@ -40,6 +40,7 @@ public final class JvmCommand {
    * for some seconds; others use it once it exists, which shortens their restarts.
    *
    * @param requestRate the nominal requests per second of the whole chain
+   * @param bookingShare the share of those requests that are bookings
    * @param isRescued whether the run switches controls, which copying pauses would delay; see
    *     journal/rescue.md
    */
@@ -47,10 +48,12 @@ public final class JvmCommand {
       ChainSettings settings,
       Tier tier,
       double requestRate,
+      double bookingShare,
       int localNodeCount,
       boolean isRescued) {
     JvmProfile profile =
-        JvmProfile.selectProfile(settings, tier, requestRate, localNodeCount, isRescued);
+        JvmProfile.selectProfile(
+            settings, tier, requestRate, bookingShare, localNodeCount, isRescued);
     List<String> options = new ArrayList<>(profile.listOptions());
     if (tier == Tier.STORE) {
       // A replica's bookings may take half of its heap, up to 2 GiB. Unused heap costs no memory.
@@ -74,20 +77,26 @@ public final class JvmCommand {
 
   /** Returns whether the nodes of {@code tier} use the C2 compiler, when all run on one host. */
   public static boolean usesOptimizingCompiler(
-      ChainSettings settings, Tier tier, double requestRate) {
-    return selectLocalProfile(settings, tier, requestRate).usesOptimizingCompiler();
+      ChainSettings settings, Tier tier, double requestRate, double bookingShare) {
+    return selectLocalProfile(settings, tier, requestRate, bookingShare).usesOptimizingCompiler();
   }
 
   /** Returns the size of the young generation of those nodes. */
   public static int getYoungGenerationMebibytes(
-      ChainSettings settings, Tier tier, double requestRate) {
-    return selectLocalProfile(settings, tier, requestRate).getYoungGenerationMebibytes();
+      ChainSettings settings, Tier tier, double requestRate, double bookingShare) {
+    return selectLocalProfile(settings, tier, requestRate, bookingShare)
+        .getYoungGenerationMebibytes();
   }
 
   private static JvmProfile selectLocalProfile(
-      ChainSettings settings, Tier tier, double requestRate) {
+      ChainSettings settings, Tier tier, double requestRate, double bookingShare) {
     return JvmProfile.selectProfile(
-        settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false);
+        settings,
+        tier,
+        requestRate,
+        bookingShare,
+        settings.topology().countNodes(),
+        /* isRescued= */ false);
   }
 
   /** Returns the command that starts a load generator whose collector does not pause. */

@@ -83,7 +83,9 @@ enum JvmProfile {
 
   private static final double MIN_BUSY_REQUEST_RATE = 4000;
   private static final double MIN_VERY_BUSY_REQUEST_RATE = 40_000;
-  private static final double STORE_QUERIES_PER_REQUEST = 0.1;
+
+  /** The misses of the reads and a few bookings. No cache absorbs a larger share of bookings. */
+  private static final double MIN_STORE_QUERIES_PER_REQUEST = 0.1;
 
   /**
    * With trap limits of 0, C2 of JDK 25 allocates each capturing lambda through a native call,
@@ -107,12 +109,15 @@ enum JvmProfile {
       ChainSettings settings,
       Tier tier,
       double requestRate,
+      double bookingShare,
       int localNodeCount,
       boolean isRescued) {
     Topology topology = settings.topology();
     double nodeRate =
         tier == Tier.STORE
-            ? requestRate * STORE_QUERIES_PER_REQUEST / topology.storeShards()
+            ? requestRate
+                * Math.max(MIN_STORE_QUERIES_PER_REQUEST, bookingShare)
+                / topology.storeShards()
             : requestRate / topology.countNodes(tier);
     boolean isBusy = nodeRate >= MIN_BUSY_REQUEST_RATE;
     if (localNodeCount >= JvmCommand.MIN_COMPACT_NODE_COUNT

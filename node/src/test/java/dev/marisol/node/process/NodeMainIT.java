@@ -232,6 +232,7 @@ class NodeMainIT {
             settings,
             settings.topology().getTier(nodeIndex),
             1,
+            /* bookingShare= */ 0,
             addresses.size(),
             /* isRescued= */ false));
     Process process =

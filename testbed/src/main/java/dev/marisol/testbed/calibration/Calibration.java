@@ -78,7 +78,8 @@ public final class Calibration {
           JvmCommand.usesOptimizingCompiler(
               scenario.toChainSettings(workload.controls()),
               tier,
-              scenario.workload().rateProfile().getMaxRate());
+              scenario.workload().rateProfile().getMaxRate(),
+              scenario.workload().bookingShare());
       double cores = measureCores(samples, tier);
       if (!(cores > 0)) {
         throw new IOException("workload '" + name + "' recorded no CPU time of " + tier.getName());

@@ -60,6 +60,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   private final int localNodeCount;
   private final double requestRate;
+  private final double bookingShare;
   private final boolean isRescued;
   private final StartLimiter restarts;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
@@ -92,6 +93,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     router = KeyRouter.createInitial(topology);
     preload = CompletableFuture.supplyAsync(() -> samplePreload(scenario, controls, layout));
     requestRate = scenario.workload().rateProfile().getMaxRate();
+    bookingShare = scenario.workload().bookingShare();
     localNodeCount = listLocalNodes().size();
     isRescued = scenario.switchesControls(controls);
     // Restarts share the cores with the load, yet a tier of hundreds must be back within seconds.
@@ -576,7 +578,12 @@ public final class ProcessCluster implements ClusterControl, Closeable {
       return group.startProcess(
           topology.getNodeName(node),
           JvmCommand.buildNodeCommand(
-              settings, topology.getTier(node), requestRate, localNodeCount, isRescued));
+              settings,
+              topology.getTier(node),
+              requestRate,
+              bookingShare,
+              localNodeCount,
+              isRescued));
     } catch (UncheckedIOException error) {
       throw error.getCause();
     }

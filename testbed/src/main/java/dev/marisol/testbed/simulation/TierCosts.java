@@ -29,13 +29,15 @@ record TierCosts(
   static TierCosts create(Scenario scenario, Tier tier, CpuCosts costs) {
     double requestWeight = scenario.requestWeight();
     double realRate = requestWeight * scenario.workload().rateProfile().getMaxRate();
+    double bookingShare = scenario.workload().bookingShare();
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
     double realRequestsPerGeneration =
-        REQUESTS_PER_MEBIBYTE * JvmCommand.getYoungGenerationMebibytes(settings, tier, realRate);
+        REQUESTS_PER_MEBIBYTE
+            * JvmCommand.getYoungGenerationMebibytes(settings, tier, realRate, bookingShare);
     return new TierCosts(
         tier,
         costs,
-        JvmCommand.usesOptimizingCompiler(settings, tier, realRate),
+        JvmCommand.usesOptimizingCompiler(settings, tier, realRate, bookingShare),
         requestWeight,
         Math.max(1, Math.round(realRequestsPerGeneration / requestWeight)));
   }
