@@ -71,9 +71,6 @@ public final class EventLoopQueue {
    */
   private static final double SLOTS_PER_TASK = 1.5;
 
-  /** A throttled loop that serves this share of its requests without a queue has spare CPU. */
-  private static final double MIN_UNQUEUED_SHARE = 0.1;
-
   private static final int MIN_PACED_SLOT_COUNT = 32;
 
   private static final long OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
@@ -107,10 +104,6 @@ public final class EventLoopQueue {
   /** With many sockets a refusal needs the system calls of an answer, so pacing saves little. */
   private long manySocketsEndNanos;
 
-  // The requests that were served from the queue and without it, decaying over RATE_WINDOW_NANOS.
-  private double dequeuedCount;
-  private double unqueuedCount;
-  private long servedNanos;
   private int lastTaskCount;
   private long reservedCount;
   private long demotedReservedCount;
@@ -134,7 +127,6 @@ public final class EventLoopQueue {
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     overloadEndNanos = loop.readClock();
     manySocketsEndNanos = overloadEndNanos;
-    servedNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -177,7 +169,6 @@ public final class EventLoopQueue {
         priority.equals(Priority.NORMAL) ? slotCount : countSlots(priority);
     if (reservedCount < (isRetry ? retrySlotCount : firstAttemptSlotCount)) {
       reservedCount++;
-      unqueuedCount += isSaturated() ? 0 : 1;
       return true;
     }
     hasRefusedSlot |= !isRetry;
@@ -290,8 +281,6 @@ public final class EventLoopQueue {
       overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
     lastTaskCount = taskCount;
-    decayServedCount(nowNanos);
-    dequeuedCount += taskCount;
     maxSlotCount = isPaced() ? countPacedSlots() : Long.MAX_VALUE;
     sliceBacklogNanos = getBacklogNanos() + unreadNanos;
     sliceLength = otherTasks.size();
@@ -299,25 +288,8 @@ public final class EventLoopQueue {
     retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
   }
 
-  /**
-   * A throttled loop with spare CPU may queue as many requests as it has just served. Otherwise it
-   * would refuse whatever arrives during a stall, and those refusals would prolong the overload at
-   * any utilization. See journal/steal-time.md.
-   */
   private long countPacedSlots() {
-    decayServedCount(loop.readClock());
-    double servedCount = dequeuedCount + unqueuedCount;
-    double roomCount =
-        unqueuedCount > MIN_UNQUEUED_SHARE * servedCount ? servedCount - otherTasks.size() : 0;
-    return (long)
-        Math.max(MIN_PACED_SLOT_COUNT, Math.max(SLOTS_PER_TASK * lastTaskCount, roomCount));
-  }
-
-  private void decayServedCount(long nowNanos) {
-    double decay = StrictMath.exp((double) (servedNanos - nowNanos) / RATE_WINDOW_NANOS);
-    dequeuedCount *= decay;
-    unqueuedCount *= decay;
-    servedNanos = nowNanos;
+    return (long) Math.max(MIN_PACED_SLOT_COUNT, SLOTS_PER_TASK * lastTaskCount);
   }
 
   /** Scales the last slice by the square root of its cycle's budget over what that cycle used. */

@@ -17,7 +17,6 @@ class EventLoopQueueTest {
   private static final long SECOND = 1000 * MILLISECOND;
   private static final int CAPACITY = 50_000;
   private static final long EARLY_REFUSAL_NANOS = 400;
-  private static final long STALL_PERIOD_NANOS = 65 * MILLISECOND;
   private static final long DECODE_NANOS = 8000;
   private static final long ANSWER_NANOS = 12_000;
 
@@ -28,11 +27,6 @@ class EventLoopQueueTest {
   private int socketReadCount = 1;
   private double cpuShare = 1;
   private long sleptNanos;
-
-  /** The loop stalls for this long in each {@link #STALL_PERIOD_NANOS}, whatever CPU it uses. */
-  private long stallNanos;
-
-  private long nextStallNanos;
   private final EventLoopQueue queue =
       new EventLoopQueue(new ModelLoop(), QueueDelayLimit.DEFAULT, Long.MAX_VALUE);
   private long nextArrivalNanos;
@@ -68,19 +62,6 @@ class EventLoopQueueTest {
 
     assertThat(answerCount).isGreaterThan((int) (0.8 * 2 * capacity));
     assertThat(maxRefusalNanos).isBetween(1L, 50 * MILLISECOND);
-  }
-
-  /** The stalls leave 62% of the CPU, and the final load needs 40%. See journal/steal-time.md. */
-  @Test
-  void stopsRefusingAfterAnOverloadAlthoughItsStallsContinue() {
-    stallNanos = 25 * MILLISECOND;
-    offerLoad(2 * CAPACITY, SECOND);
-    offerLoad(2 * CAPACITY / 5, 2 * SECOND);
-    refusalCount = 0;
-
-    offerLoad(2 * CAPACITY / 5, 2 * SECOND);
-
-    assertThat(refusalCount).isZero();
   }
 
   @Test
@@ -183,10 +164,6 @@ class EventLoopQueueTest {
       }
       nowNanos += 10_000;
       long sleepNanos = (long) ((1 / cpuShare - 1) * (double) (nowNanos - startNanos));
-      if (stallNanos > 0 && nowNanos >= nextStallNanos) {
-        nextStallNanos = nowNanos + STALL_PERIOD_NANOS;
-        sleepNanos += stallNanos;
-      }
       sleptNanos += sleepNanos;
       nowNanos += sleepNanos;
       lagNanos = (socket.isEmpty() ? 0 : lagNanos) + nowNanos - startNanos;
@@ -254,11 +231,6 @@ class EventLoopQueueTest {
     @Override
     public double getCpuShare() {
       return cpuShare;
-    }
-
-    @Override
-    public boolean isThrottled() {
-      return stallNanos > 0;
     }
   }
 }

@@ -14,8 +14,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>The share is the declared quota, or less if the loop stalls repeatedly all the same: what it
  * could use between its last two stalls. Only a higher share shows whether such a shortage has
- * ended, so the learned share grows by the factor {@code 2^((t / 3 s)^2)}. See
- * journal/cpu-pacing.md.
+ * ended, so the learned share grows by the factor {@code 2^((t / 3 s)^2)}. It is dropped if the
+ * {@link PacingTrial} shows that it does not prevent the stalls. See journal/cpu-pacing.md.
  */
 final class CpuBudget {
   /** A loop never sleeps past this time from its last poll, so that it can still refuse in time. */
@@ -29,6 +29,12 @@ final class CpuBudget {
 
   /** The factor for a single stall while the loop is paced, which gives no measurement. */
   private static final double DECREASE_FACTOR = 0.8;
+
+  /** A small quota stalls an overloaded loop for more than this share of the time. */
+  private static final double OVERLOADED_STALLED_SHARE = 2.0 / 3;
+
+  /** The declared quota explains a stall after this share of it, given the other threads' use. */
+  private static final double NEAR_QUOTA_SHARE = 0.5;
 
   private static final double MIN_CORES = 0.005;
 
@@ -47,6 +53,7 @@ final class CpuBudget {
   private static final long MIN_THROTTLED_SLEEP_NANOS = MILLISECONDS.toNanos(5);
 
   private final CpuClock cpuClock;
+  private final PacingTrial trial = new PacingTrial();
 
   /** The shares, in cores. 1 stands for no limit, since a loop is one thread. */
   private final double quotaCores;
@@ -141,9 +148,19 @@ final class CpuBudget {
     long startNanos = nowNanos - delayNanos;
     boolean isRepeated = startNanos - stallEndNanos < MEMORY_NANOS;
     stallCount = isRepeated ? Math.min(stallCount + 1, MIN_STALL_COUNT) : 1;
-    if (stallCount == MIN_STALL_COUNT || (isRepeated && learnedCores < 1)) {
-      double usedNanos = (double) (updatedCpuNanos - stallCpuNanos);
-      setLearnedCores(LEARNED_SHARE * usedNanos / (double) (nowNanos - stallEndNanos), nowNanos);
+    double intervalNanos = (double) (nowNanos - stallEndNanos);
+    double usedCores = (double) (updatedCpuNanos - stallCpuNanos) / intervalNanos;
+    if (trial.hasFailed(nowNanos) || (isRepeated && learnedCores < 1)) {
+      double stalledShare = (double) (delayNanos - iterationCpuNanos) / intervalNanos;
+      boolean isNearQuota = quotaCores < 1 && usedCores > NEAR_QUOTA_SHARE * quotaCores;
+      trial.recordStall(nowNanos, isNearQuota || stalledShare > OVERLOADED_STALLED_SHARE);
+    } else if (!isRepeated) {
+      trial.restart();
+    }
+    if (trial.hasFailed(nowNanos)) {
+      dropLearnedCores(nowNanos);
+    } else if (stallCount == MIN_STALL_COUNT || (isRepeated && learnedCores < 1)) {
+      setLearnedCores(LEARNED_SHARE * usedCores, nowNanos);
     } else if (learnedCores < 1 && startNanos - throttledNanos < MEMORY_NANOS) {
       setLearnedCores(DECREASE_FACTOR * cores, nowNanos);
     }
@@ -155,6 +172,14 @@ final class CpuBudget {
     learnedCores = Math.max(MIN_CORES, Math.min(LEARNED_SHARE, newCores));
     learnedNanos = nowNanos;
     cores = Math.min(quotaCores, learnedCores);
+  }
+
+  private void dropLearnedCores(long nowNanos) {
+    learnedCores = 1;
+    cores = quotaCores;
+    if (quotaCores == 1) {
+      throttledNanos = nowNanos - MEMORY_NANOS;
+    }
   }
 
   /** Returns the share in cores, which is 1 without a limit. */

@@ -89,6 +89,45 @@ class CpuBudgetTest {
     assertThat(pacer.isThrottled()).isEqualTo(expected);
   }
 
+  /** Such stalls are those of steal time. See journal/steal-time.md. */
+  @ParameterizedTest
+  @CsvSource({"0.01, 25, 40", "0.4, 25, 40", "0.01, 100, 100", "0.4, 20, 500"})
+  void dropsAShareThatDoesNotPreventItsStalls(double load, long stallMillis, long gapMillis) {
+    requestCores = load;
+    pacer.setPacing(true, 0);
+    runWithPauses(10, stallMillis, gapMillis);
+    long pacedNanos = pacer.getPacedNanos();
+    runWithPauses(10, stallMillis, gapMillis);
+
+    assertThat(pacer.getPacedNanos()).isEqualTo(pacedNanos);
+    assertThat(pacer.getCpuShare()).isOne();
+    assertThat(pacer.isThrottled()).isFalse();
+  }
+
+  /** The smaller quota stalls the loop for most of the time, and the larger one does not. */
+  @ParameterizedTest
+  @CsvSource({"0.03, 2", "0.1, 11"})
+  void learnsALimitThatFollowsOtherStalls(double cores, long learningSeconds) {
+    pacer.setPacing(true, 0);
+    runWithPauses(20, 25, 40);
+    kernel.setLimit(cores, nowNanos);
+    runIterations(SECONDS.toNanos(learningSeconds));
+    stallCount = 0;
+    runIterations(SECONDS.toNanos(10));
+
+    // Without a learned share, there are over 100.
+    assertThat(stallCount).isLessThan(30);
+  }
+
+  @Test
+  void keepsItsLearnedShareWhileItStallsNearItsDeclaredQuota() {
+    requestCores = 0.03;
+    pacer.setPacing(true, 0.06);
+    runWithPauses(20, 25, 100);
+
+    assertThat(pacer.getCpuShare()).isLessThan(0.05);
+  }
+
   @Test
   void garbageCollectionsAreNoStalls() {
     pacer.setPacing(true, 0);
@@ -166,6 +205,13 @@ class CpuBudgetTest {
 
     assertThat(maxCycleNanos).isEqualTo(CpuBudget.MAX_CYCLE_NANOS);
     assertThat(pacer.getLagNanos()).isGreaterThan(MILLISECONDS.toNanos(5));
+  }
+
+  private void runWithPauses(int pauseCount, long pauseMillis, long gapMillis) {
+    for (int index = 0; index < pauseCount; index++) {
+      nowNanos += MILLISECONDS.toNanos(pauseMillis);
+      runIterations(MILLISECONDS.toNanos(gapMillis));
+    }
   }
 
   private void runIterations(long durationNanos) {

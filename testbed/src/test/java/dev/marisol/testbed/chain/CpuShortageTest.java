@@ -3,6 +3,7 @@ package dev.marisol.testbed.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.run.JsonFiles;
@@ -10,6 +11,7 @@ import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +172,33 @@ class CpuShortageTest {
             """);
 
     assertThat(result.loss().lostBookings()).isZero();
+  }
+
+  /** The pauses leave 62% of a core, whatever the load. See journal/steal-time.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {45_000, 70_000})
+  void gatewayStopsRefusingAfterAnOverloadAlthoughItsStallsContinue(int rate) throws Exception {
+    StringBuilder keys =
+        new StringBuilder(
+            """
+            topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+            workload: {rate: %d, booking_share: 0.002}
+            cache: {ttl: 2s}
+            trigger: {at: 2s, duration: 1s}
+            faults:
+              - {at: 2s, type: surge, factor: 4, duration: 1s}
+            """
+                .formatted(rate));
+    for (int millis = 1500; millis < 9000; millis += 65) {
+      keys.append(
+          "  - {at: %dms, type: pause, target: gateway, duration: 25ms}\n".formatted(millis));
+    }
+
+    List<Figures> seconds = simulateChain(1, keys.toString()).timeline();
+
+    assertThat(seconds.get(2).get(Figure.GOODPUT)).isLessThan(0.9);
+    assertThat(seconds.subList(5, 9))
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isOne());
   }
 
   private RunResult simulateChain(int seed, String keys) throws Exception {
