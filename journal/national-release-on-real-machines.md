@@ -74,3 +74,23 @@ One machine cannot carry any of these loads, and two earlier clusters left them 
 4. Do controls on carry 3.3 million requests/s?
 
 The first two need 24 machines of 8 cores. The last two need 36, which is the limit of the target, so 12 are added for them. A fault that these runs find can still be fixed before the release's figures are taken.
+
+## The third cluster: runs
+
+All runs are of 7dd8c4c2, with the store 68% busy. Hosts lost from 0 to 7 cores to steal time, about 1 on average. With eight busy loops before the runs, 19 of 24 lost under 0.15 cores and the worst 1.6, so a short test does not
+predict it. It does not follow a host's own load either: one host lost 5 cores while it used 2, and another none while it used 5. A host tends to stay good or bad for some minutes, so from the third run on I gave the load to the hosts that had been quiet,
+and in the last run the nodes too. These are all the runs.
+
+| nodes; hosts with nodes + load | rate | incident | controls | verdict | lost requests (bookings) | cause |
+|---|--:|---|---|---|--:|---|
+| 72; 12 + 12 | 1.65 million | A third of the caches restart | off | `collapsed` | 80.0 million of 114 | The first valid run with controls off |
+| The same | | | on | `recovered`; `shed_latency` fails | 259,905 (0) of 158 million | Gateways on four hosts with 3 to 6 cores of steal time shed up to half, from the first second |
+| The same | | A zone is cut off for 60 s | on | `invalid` | | A generator fell behind before the fault, on a host with 3.8 cores of steal time |
+| 228; 24 + 12 | 1.65 million | Four caches restart | on | `recovered`; `shed_latency` fails | 62,793 (11) of 110 million | The same shedding, by gateways that were 25% to 45% busy |
+| 144; 24 + 12 | 3.3 million | Four caches restart | on | `recovered`; `shed_latency` fails | 370,663 (82) of 220 million | The same |
+| 72; 12 + 12 | 1.65 million | A zone is cut off for 60 s | on | `invalid` | 1,069,421 (913) of 200 million | 860,000 in 16 s in which a generator's host lost half of its CPU. From 55 to 66 s nothing was lost |
+
+- **228 nodes carry the load** at 0.20 packets per request and 23 µs of CPU. 0.4.0 answered 7% of a third of that rate.
+- **The verdict came 22 to 36 s after the load,** also at 3.3 million requests/s.
+- **Twice the load hosts did not help,** since the generator count followed the rate alone. Each of 34 generators needed over half a core, and the hosts were 70% idle. Each load host now gets up to four, until a generator has only 25,000 requests/s.
+- **Every loss with controls on began at a gateway or generator on a host with steal time.** So the gateway's [rule for stalls](steal-time.md) is the next change, and the runs are repeated after it.

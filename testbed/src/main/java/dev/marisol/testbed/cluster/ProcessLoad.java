@@ -60,9 +60,10 @@ final class ProcessLoad implements LoadControl {
    * Returns the number of generators on all hosts together; each generator host has one or more.
    */
   static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
+    int loadHostCount = layout.firstGeneratorHost() == 0 ? 0 : layout.generatorHostCount();
     return Math.max(
         layout.generatorHostCount(),
-        KeyPartition.countGenerators(scenario, controls, layout.hostCount()));
+        KeyPartition.countGenerators(scenario, controls, layout.hostCount(), loadHostCount));
   }
 
   CompletableFuture<Void> startGenerators(ControlSet controls, Path runDirectory) {

@@ -23,7 +23,10 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double RATE_PER_GENERATOR = 50_000;
 
-  /** For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators, whose extra cost is small. */
+  /**
+   * For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators of a run, or of each load host,
+   * whose extra cost is small. Such a generator keeps up while a hypervisor takes half of its CPU.
+   */
   private static final double LIGHT_RATE_PER_GENERATOR = 25_000;
 
   /**
@@ -63,11 +66,15 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
 
   /** Returns how many generator processes a run on one host needs with {@code controls}. */
   public static int countGenerators(Scenario scenario, ControlSet controls) {
-    return countGenerators(scenario, controls, 1);
+    return countGenerators(scenario, controls, /* hostCount= */ 1, /* loadHostCount= */ 0);
   }
 
-  /** Returns how many generator processes a run on {@code hostCount} hosts needs in total. */
-  public static int countGenerators(Scenario scenario, ControlSet controls, int hostCount) {
+  /**
+   * Returns how many generator processes a run on {@code hostCount} hosts needs in total, if {@code
+   * loadHostCount} of them run no node.
+   */
+  public static int countGenerators(
+      Scenario scenario, ControlSet controls, int hostCount, int loadHostCount) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
     if (hasConnectionPerAttempt(scenario)) {
       return Math.max(
@@ -88,7 +95,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
             && controls.equals(ControlSet.ON)
             && scenario.listRiders().stream().allMatch(Scenario.Rider::cooperative);
     return Math.max(
-        Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT),
+        Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT * Math.max(1, loadHostCount)),
         (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
   }
 

@@ -27,7 +27,17 @@ class KeyPartitionTest {
       int rate, String controls, boolean cooperative, int hostCount, int expectedCount) {
     String yaml = "{workload: {rate: %s}, rider: {cooperative: %s}}".formatted(rate, cooperative);
     Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
-    assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls), hostCount))
+    assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls), hostCount, 0))
+        .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45000, 12, 2", "1650000, 6, 33", "1650000, 12, 48", "1650000, 24, 66"})
+  void usesSpareLoadHostsToLowerEachGeneratorsRate(int rate, int loadHostCount, int expectedCount) {
+    Scenario scenario = ScenarioDocument.parse("workload: {rate: " + rate + "}", "test").resolve();
+    assertThat(
+            KeyPartition.countGenerators(
+                scenario, ControlSet.ON, 12 + loadHostCount, loadHostCount))
         .isEqualTo(expectedCount);
   }
 
