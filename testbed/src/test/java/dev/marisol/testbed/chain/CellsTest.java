@@ -166,7 +166,8 @@ class CellsTest {
   }
 
   /**
-   * Returns the pairs of caller and server between which a ping or probe passes from 16 to 19 s.
+   * Returns the pairs of caller and server between which a ping or probe passes from 16 s to the end
+   * of the measured period.
    * The read-back that follows crosses cells.
    */
   private Set<List<Integer>> listLateLinks(String yaml) throws Exception {
@@ -181,7 +182,7 @@ class CellsTest {
             world.getLoop().schedule(Duration.ofSeconds(16).toNanos(), links::clear);
             world
                 .getLoop()
-                .schedule(Duration.ofSeconds(19).toNanos(), () -> lateLinks.addAll(links));
+                .schedule(Duration.ofSeconds(20).toNanos(), () -> lateLinks.addAll(links));
           }
 
           @Override

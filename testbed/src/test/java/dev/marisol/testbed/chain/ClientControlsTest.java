@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.checker.result.PopulationResult;
+import dev.marisol.checker.result.PopulationResult.Durations;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
@@ -86,8 +87,11 @@ class ClientControlsTest {
         .withComparatorForType(Double::compare, Double.class)
         .ignoringFields("finishSeconds")
         .isEqualTo(expected);
-    assertThat(office.finishSeconds().p99())
-        .isCloseTo(expected.finishSeconds().p99(), withinPercentage(1));
+    // One bucket of the histogram is under 1% wide.
+    Durations durations = office.finishSeconds();
+    assertThat(durations.p50()).isCloseTo(expected.finishSeconds().p50(), withinPercentage(1));
+    assertThat(durations.p99()).isCloseTo(expected.finishSeconds().p99(), withinPercentage(1));
+    assertThat(durations.max()).isCloseTo(expected.finishSeconds().max(), withinPercentage(1));
   }
 
   @Test

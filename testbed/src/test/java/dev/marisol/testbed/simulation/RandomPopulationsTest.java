@@ -9,9 +9,9 @@ import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testing.Seeds;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * recorded another. So these runs compare the riders with an independent account of their rules.
  */
 class RandomPopulationsTest {
+  /** A population starts at most 150 journeys/s. This allows for a burst at 1,000/s. */
+  private static final long MIN_ARRIVAL_INTERVAL_NANOS = 1_000_000;
+
   @TempDir Path directory;
 
   static LongStream streamSeeds() {
@@ -51,21 +54,18 @@ class RandomPopulationsTest {
             drawChoice(random, "0ms", "200ms"));
   }
 
-  /**
-   * Few seats make trains sell out. With the short TTL no run outlasts {@code duration}, after
-   * which its end would follow the confirmed end of its faults, and differ between control sets.
-   */
-  private static Scenario drawScenario(long seed) {
+  /** Few seats make trains sell out. */
+  private static Scenario drawScenario(long seed, String duration, String ttl) {
     SplittableRandom random = new SplittableRandom(seed);
     String yaml =
         """
         seed: %d
-        duration: 24s
+        duration: %s
         recovery_window: 2s
         topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
         inventory: {trains: 20, days: 10, seats: 20}
         workload: {rate: 300}
-        cache: {ttl: 3s}
+        cache: {ttl: %s}
         store: {capacity: 500}
         populations: [%s, %s]
         journeys:
@@ -78,6 +78,8 @@ class RandomPopulationsTest {
         """
             .formatted(
                 seed,
+                duration,
+                ttl,
                 drawPopulation(random, "first", "buy"),
                 drawPopulation(random, "second", drawChoice(random, "buy", "null")),
                 1 + random.nextInt(3),
@@ -92,11 +94,41 @@ class RandomPopulationsTest {
     return ScenarioDocument.parse(yaml, "populations").resolve();
   }
 
+  /** With the short TTL no run outlasts {@code duration}, so all end at the same time. */
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void accountsForTheSameJourneysUnderEveryControlSet(long seed) throws Exception {
-    Scenario scenario = drawScenario(seed);
-    Set<List<Long>> journeyCounts = new HashSet<>();
+    List<RunResult> results = simulateControlSets(drawScenario(seed, "24s", "3s"));
+
+    assertThat(results.stream().map(RandomPopulationsTest::listJourneyCounts).distinct())
+        .hasSize(1);
+  }
+
+  /**
+   * With the long TTL a run can outlast {@code duration}. Its end then follows the confirmed end of
+   * its faults, which differs between control sets, and only a later end may add journeys.
+   */
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void prolongedRunsDifferOnlyByTheJourneysBetweenTheirEnds(long seed) throws Exception {
+    List<RunResult> results = simulateControlSets(drawScenario(seed, "20s", "30s"));
+    results.sort(Comparator.comparingLong(result -> result.trigger().endNanos()));
+
+    for (int index = 1; index < results.size(); index++) {
+      RunResult earlier = results.get(index - 1);
+      RunResult later = results.get(index);
+      long gapNanos = later.trigger().endNanos() - earlier.trigger().endNanos();
+      long maxAddedCount = gapNanos == 0 ? 0 : 2 + gapNanos / MIN_ARRIVAL_INTERVAL_NANOS;
+      for (int population = 0; population < later.populations().size(); population++) {
+        long earlierCount = listJourneyCounts(earlier).get(population);
+        assertThat(listJourneyCounts(later).get(population))
+            .isBetween(earlierCount, earlierCount + maxAddedCount);
+      }
+    }
+  }
+
+  private List<RunResult> simulateControlSets(Scenario scenario) throws Exception {
+    List<RunResult> results = new ArrayList<>();
     for (String controls : List.of("off", "on", "on-with-waiting-room")) {
       RunResult result =
           SmallScenarios.simulateAndCheck(
@@ -107,9 +139,12 @@ class RandomPopulationsTest {
 
       assertThat(result.invalidReasons()).as(controls).isEmpty();
       assertThat(result.populations().get(0).finishedJourneys()).as(controls).isPositive();
-      journeyCounts.add(result.populations().stream().map(PopulationResult::journeyCount).toList());
+      results.add(result);
     }
+    return results;
+  }
 
-    assertThat(journeyCounts).hasSize(1);
+  private static List<Long> listJourneyCounts(RunResult result) {
+    return result.populations().stream().map(PopulationResult::journeyCount).toList();
   }
 }
