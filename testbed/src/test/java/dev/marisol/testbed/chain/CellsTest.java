@@ -166,9 +166,8 @@ class CellsTest {
   }
 
   /**
-   * Returns the pairs of caller and server between which a ping or probe passes from 16 s to the end
-   * of the measured period.
-   * The read-back that follows crosses cells.
+   * Returns the pairs of caller and server between which a ping or probe passes from 16 s to the
+   * end of the measured period. The read-back that follows crosses cells.
    */
   private Set<List<Integer>> listLateLinks(String yaml) throws Exception {
     Set<List<Integer>> links = new HashSet<>();
