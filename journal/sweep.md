@@ -53,6 +53,16 @@ includes other changes to the chain.
 Complete runs also give the loss. `forecast-peak` "recovered over the whole range" while losing 19% at its top, so the map
 now has a second boundary for the loss. Only the scenario's own row bisects it, since each bisection adds about 15 runs.
 
+## A failure at the low end was skipped
+
+A boundary was the upper edge of the first stable range, so that an axis such as `store.capacity` can be safe at its upper end.
+On the load axis that ignored failures below that range. With two gateways of 0.3 cores and `--x workload.rate=30000..90000`,
+the safe load was 35,600 requests/s, although 30,000 and 32,000 are `marginal`. A regression script found it by simulating 85% of the safe load.
+
+On the axes of the load and of the trigger's duration, the cells above the first failure no longer count. A failure at the second
+sample always had that effect. Invalid cells at the low end are still skipped, since they prove nothing. The hidden capacity
+keeps the earlier rule: it names one load that ends a collapse, and says nothing of lower ones.
+
 ## Garbage collector
 
 With the parallel collector, 351 runs took 73 s, of which 35 s were pauses of up to 1.6 s that stop all 32

@@ -33,13 +33,27 @@ public record Boundary(@Nullable Double stable, @Nullable Double unstable, boole
   }
 
   private static Boundary createBetween(@Nullable Double stable, MapCell unstable) {
-    List<Region> regions = unstable.regionsBySeed();
     return new Boundary(
-        stable,
-        unstable.value(),
-        regions.contains(Region.INVALID)
-            && regions.stream()
-                .allMatch(region -> region == Region.INVALID || region == Region.STABLE));
+        stable, unstable.value(), !unstable.isAlwaysStable() && !unstable.hasFailure());
+  }
+
+  static Boundary findAlong(Axis axis, List<MapCell> cells) {
+    return findAlong(axis, cells, MapCell::isAlwaysStable);
+  }
+
+  /**
+   * As {@link #findIn}. But a safe load or trigger duration speaks for all lower values too, so on
+   * those axes the cells above the first failure do not count.
+   */
+  static Boundary findAlong(Axis axis, List<MapCell> cells, Predicate<MapCell> isStable) {
+    int failureIndex = (int) cells.stream().takeWhile(cell -> !cell.hasFailure()).count();
+    if (!SweepPlan.isSafestAtMinimum(axis) || failureIndex == cells.size()) {
+      return findIn(cells, isStable);
+    }
+    List<MapCell> lowerCells = cells.subList(0, failureIndex + 1);
+    return lowerCells.stream().anyMatch(MapCell::isAlwaysStable)
+        ? findIn(lowerCells, isStable)
+        : createBetween(null, cells.get(failureIndex));
   }
 
   /**
@@ -51,7 +65,7 @@ public record Boundary(@Nullable Double stable, @Nullable Double unstable, boole
   }
 
   /** The same for a stricter meaning of stable. */
-  static Boundary findIn(List<MapCell> cells, Predicate<MapCell> isStable) {
+  private static Boundary findIn(List<MapCell> cells, Predicate<MapCell> isStable) {
     int start = (int) cells.stream().takeWhile(isStable.negate()).count();
     if (start == cells.size()) {
       return createBetween(null, cells.get(0));

@@ -4,10 +4,10 @@ import dev.marisol.testbed.run.JobPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * <p>See journal/sweep-cost.md.
  *
  * @param category what differs between the ends of an interval that is bisected
- * @param statedCriteria the meanings of stable for which the map states a boundary
+ * @param boundaryFinders one for each boundary that the map states
  * @param verifiedRatio full resolution extends from a boundary to this multiple, or this fraction,
  *     of it
  * @param minWidth an interval that is no wider gets no further sample, whatever the resolution
@@ -36,7 +36,7 @@ record BoundarySearch(
     List<Long> seeds,
     Sampler sampler,
     Function<MapCell, ?> category,
-    List<Predicate<MapCell>> statedCriteria,
+    List<Function<List<MapCell>, Boundary>> boundaryFinders,
     double verifiedRatio,
     double minWidth) {
   private static final int COARSE_SAMPLE_COUNT = 5;
@@ -51,13 +51,18 @@ record BoundarySearch(
     CompletableFuture<MapCell> runSample(Sample sample);
   }
 
-  BoundarySearch(Axis axis, List<Long> seeds, Sampler sampler, double minWidth) {
+  BoundarySearch(
+      Axis axis,
+      List<Long> seeds,
+      Sampler sampler,
+      Function<List<MapCell>, Boundary> boundaryFinder,
+      double minWidth) {
     this(
         axis,
         seeds,
         sampler,
         MapCell::findWorstRegion,
-        List.of(MapCell::isAlwaysStable),
+        List.of(boundaryFinder),
         DEFAULT_VERIFIED_RATIO,
         minWidth);
   }
@@ -151,16 +156,19 @@ record BoundarySearch(
 
   /** Without a stable cell, the finding that there is none rests on the ends of the axis. */
   private List<Sample> completeFailures(List<MapCell> cells) {
-    if (statedCriteria.isEmpty()) {
+    if (boundaryFinders.isEmpty()) {
       return List.of();
     }
     boolean hasStableCell = cells.stream().anyMatch(MapCell::isAlwaysStable);
+    List<Double> firstFailures =
+        findBoundaries(cells).stream().map(Boundary::unstable).filter(Objects::nonNull).toList();
     return IntStream.range(0, cells.size())
         .filter(
             index ->
-                hasStableCell
-                    ? listNeighbors(cells, index).stream().anyMatch(MapCell::isAlwaysStable)
-                    : index == 0 || index == cells.size() - 1)
+                firstFailures.contains(cells.get(index).value())
+                    || (hasStableCell
+                        ? listNeighbors(cells, index).stream().anyMatch(MapCell::isAlwaysStable)
+                        : index == 0 || index == cells.size() - 1))
         .mapToObj(cells::get)
         .filter(MapCell::stoppedEarly)
         .map(cell -> new Sample(cell.value(), List.of(cell.worstSeed()), false))
@@ -168,7 +176,7 @@ record BoundarySearch(
   }
 
   private List<Boundary> findBoundaries(List<MapCell> cells) {
-    return statedCriteria.stream().map(criterion -> Boundary.findIn(cells, criterion)).toList();
+    return boundaryFinders.stream().map(finder -> finder.apply(cells)).toList();
   }
 
   private List<Sample> rotateSeeds(List<Double> values) {

@@ -43,4 +43,10 @@ public record MapCell(
   boolean isAlwaysStable() {
     return findWorstRegion() == Region.STABLE;
   }
+
+  /** An invalid run proves no failure. */
+  boolean hasFailure() {
+    return regionsBySeed.stream()
+        .anyMatch(region -> region != Region.STABLE && region != Region.INVALID);
+  }
 }

@@ -158,6 +158,12 @@ public record MapSummary(VulnerabilityMap map) {
   }
 
   private static String describeBoundary(Axis axis, Boundary boundary) {
+    if (boundary.stable() == null
+        && !boundary.inconclusive()
+        && SweepPlan.isSafestAtMinimum(axis)) {
+      return "does not recover even at "
+          + formatSetting(axis, Objects.requireNonNull(boundary.unstable()));
+    }
     return describeBoundary(axis, boundary, "recovers");
   }
 

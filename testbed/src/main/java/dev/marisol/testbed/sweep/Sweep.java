@@ -88,9 +88,10 @@ public final class Sweep {
                 plan.y(),
                 plan.seeds(),
                 new PointSampler(controls, (y, seed) -> plan.createPoint(ownX, y, seed)),
+                this::findSmallestTrigger,
                 /* minWidth= */ 0)
             .searchAxis()
-            .thenApply(Boundary::findIn);
+            .thenApply(this::findSmallestTrigger);
     List<Double> rowValues = plan.listRowValues();
     int ownRowIndex = rowValues.indexOf(plan.getOwnValue(plan.y()));
     CompletableFuture<List<Row>> rows =
@@ -100,12 +101,24 @@ public final class Sweep {
             done ->
                 new Panel(
                     controls.name(),
-                    Boundary.findIn(rows.join().get(ownRowIndex).samples()),
-                    Boundary.findIn(rows.join().get(ownRowIndex).samples(), MapCell::withinLimits),
+                    findSafeLoad(rows.join().get(ownRowIndex).samples()),
+                    findLowLossLoad(rows.join().get(ownRowIndex).samples()),
                     LossLimits.describeLimits(plan.getLimits(controls)),
                     smallestTrigger.join(),
                     hiddenCapacity.join().orElse(null),
                     rows.join()));
+  }
+
+  private Boundary findSafeLoad(List<MapCell> cells) {
+    return Boundary.findAlong(plan.x(), cells);
+  }
+
+  private Boundary findLowLossLoad(List<MapCell> cells) {
+    return Boundary.findAlong(plan.x(), cells, MapCell::withinLimits);
+  }
+
+  private Boundary findSmallestTrigger(List<MapCell> cells) {
+    return Boundary.findAlong(plan.y(), cells);
   }
 
   /** Only the scenario's own row has stated boundaries, which speak for their whole stable side. */
@@ -116,7 +129,7 @@ public final class Sweep {
             plan.seeds(),
             new PointSampler(controls, (x, seed) -> plan.createPoint(x, y, seed)),
             cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()),
-            isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of(),
+            isOwnRow ? List.of(this::findSafeLoad, this::findLowLossLoad) : List.of(),
             Double.POSITIVE_INFINITY,
             /* minWidth= */ 0)
         .searchAxis()
@@ -136,6 +149,7 @@ public final class Sweep {
             plan.createHiddenCapacityAxis(),
             plan.seeds(),
             new PointSampler(controls, plan::createLoadReduction),
+            Boundary::findIn,
             HIDDEN_CAPACITY_RESOLUTION * ownX);
     return new PointSampler(controls, (x, seed) -> plan.createPoint(x, ownY, seed))
         .runSample(new Sample(ownX, plan.seeds(), true))

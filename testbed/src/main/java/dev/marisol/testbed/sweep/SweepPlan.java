@@ -130,6 +130,10 @@ public record SweepPlan(
     return key.equals(RATE_KEY) || key.equals(RATE_FACTOR_KEY);
   }
 
+  static boolean isSafestAtMinimum(Axis axis) {
+    return isLoadKey(axis.key()) || axis.key().equals(TRIGGER_DURATION_KEY);
+  }
+
   List<Double> listRowValues() {
     TreeSet<Double> values = new TreeSet<>(y.listValues(rowCount));
     values.add(getOwnValue(y));

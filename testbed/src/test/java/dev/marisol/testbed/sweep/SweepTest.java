@@ -216,6 +216,37 @@ class SweepTest {
     }
   }
 
+  /** The chain fails at the low end of both axes, and is stable only in a range above it. */
+  @ParameterizedTest
+  @CsvSource({
+    "MARGINAL, 60000, 8000",
+    "VULNERABLE, 60000, 8000",
+    "OVERLOADED, 60000, 8000",
+    "VULNERABLE, 90000, 10000"
+  })
+  void statesNoStableValueAboveAFailure(Region failure, int maxRate, int maxMillis)
+      throws Exception {
+    PointClassifier classifier =
+        (scenario, controls, mayStopEarly) -> {
+          double rate = scenario.workload().rateProfile().getRate(0);
+          long millis = scenario.faults().get(0).duration().toMillis();
+          boolean isStable =
+              rate > 20_000 && rate <= maxRate && millis > 2_000 && millis <= maxMillis;
+          return createOutcome(isStable ? Region.STABLE : failure, mayStopEarly, 0);
+        };
+
+    VulnerabilityMap map =
+        computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), classifier, 2);
+
+    Panel panel = map.panels().get(0);
+    assertThat(panel.safeLoad()).isEqualTo(new Boundary(null, 450.0, false));
+    assertThat(panel.lowLossLoad()).isEqualTo(panel.safeLoad());
+    assertThat(panel.smallestTrigger()).isEqualTo(new Boundary(null, 0.1, false));
+    assertThat(panel.rows().get(1).samples().get(0).stoppedEarly()).isFalse();
+    assertThat(new MapSummary(map).describeHeadline())
+        .contains("does not recover even at 450 requests/s");
+  }
+
   @Test
   void statesNoFailureForAnInvalidPoint() throws Exception {
     PointClassifier classifier =
