@@ -537,6 +537,30 @@ class InterceptorsTest {
     assertThat(loadContexts).hasSize(1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A blocking loader runs outside the cancellable context of its load",
+      withExceptions = AssertionError.class)
+  void hungBlockingLoadIsCancelledAtLoadTimeout() {
+    CompletableFuture<String> load = new CompletableFuture<>();
+    CacheLoader<String, String> loader = createCancellableLoader(load, new ArrayList<>());
+    LookAsideCache<String, String> cache =
+        createCacheBuilder(
+                CacheLoader.blocking(
+                    task -> new Thread(task).start(),
+                    key -> loader.load(key, RequestContext.DEFAULT).toCompletableFuture().join()))
+            .loadTimeout(Duration.ofMillis(300))
+            .build();
+
+    var unused = cache.getAsync("a", RequestContext.DEFAULT);
+
+    try {
+      assertThat(load.handle((value, failure) -> failure)).succeedsWithin(Duration.ofSeconds(2));
+    } finally {
+      load.complete("value");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"300, 300000", "300, 20"})
   void hungLoadIsCancelledAtLoadTimeout(int timeoutMillis, int stalenessMillis) {

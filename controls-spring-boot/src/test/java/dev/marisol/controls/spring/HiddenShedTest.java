@@ -2,12 +2,14 @@ package dev.marisol.controls.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.ShedRecord;
+import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.Cookie;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -45,6 +48,7 @@ import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
+import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter;
 
 /** A query's shed must not become another answer. The query for the train {@code shed} is shed. */
 @Timeout(60)
@@ -126,6 +130,14 @@ class HiddenShedTest {
     void abortExport(HttpServletResponse response) throws IOException {
       response.flushBuffer();
       throw new ShedException(ShedReason.QUEUE_DELAY);
+    }
+
+    @GetMapping("/aborted-stream")
+    ResponseBodyEmitter abortStream() throws IOException {
+      ResponseBodyEmitter emitter = new ResponseBodyEmitter(-1L);
+      emitter.send("row");
+      emitter.completeWithError(new ShedException(ShedReason.QUEUE_DELAY));
+      return emitter;
     }
 
     /** Reacts to a failed lookup as a remember-me filter and a form login do. */
@@ -279,6 +291,21 @@ class HiddenShedTest {
   @Test
   void shedAfterTheCommitAbortsTheResponse() {
     assertThatIOException().isThrownBy(() -> sendRequest("/aborted-export", LONG_TIMEOUT_MILLIS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The failure of an asynchronous dispatch counts as abandoned work",
+      withExceptions = AssertionError.class)
+  void emitterThatIsShedAfterItsFirstRowReleasesItsPermit() throws Exception {
+    WorkerGate gate = application.getBean(WorkerGate.class);
+
+    var unused = catchIOException(() -> sendRequest("/aborted-stream", LONG_TIMEOUT_MILLIS));
+    for (int pollCount = 0; pollCount < 100 && gate.getRunningCount() > 0; pollCount++) {
+      Thread.sleep(10);
+    }
+
+    assertThat(gate.getRunningCount()).isZero();
   }
 
   @Test

@@ -9,9 +9,11 @@ import dev.marisol.testing.SlowSimulation;
 import java.time.Duration;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
 @SlowSimulation
@@ -76,5 +78,13 @@ class HealthyServiceTest {
       clock.schedule(Duration.ofMillis(serviceMillis).toNanos(), decision.join()::close);
       clock.advance(Duration.ofMillis(index % burstSize == 0 ? intervalMillis : 0));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A service that becomes faster during a trial looks as if the limit had helped",
+      withExceptions = AssertionError.class)
+  void doesNotTakeASpeedUpOfABimodalServiceForContention() {
+    assertThat(new HealthyService(528).measureShedShare(5000)).isLessThanOrEqualTo(0.001);
   }
 }

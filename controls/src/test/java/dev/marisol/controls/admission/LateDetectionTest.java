@@ -95,6 +95,38 @@ class LateDetectionTest {
     assertThat(gate.getLimit()).isLessThan(100);
   }
 
+  /** The latency rises from 50 to 800 ms of a timeout of 1 s, and the pool stays a third full. */
+  @Test
+  @ExpectedToFail(
+      value = "Until a request ends, a slowdown looks like a stall of the known bottleneck",
+      withExceptions = AssertionError.class)
+  void shedsNothingInASuddenSlowdownThatStaysWithinTheTimeout() {
+    SimulatedService service = new SimulatedService(Model.LARGE_POOL, 1);
+    service.offerLoad(0.5, 5);
+    service.offerLoad(2, 5);
+    service.offerLoad(0.02, 20);
+
+    service.slowdownFactor = 16;
+
+    assertThat(service.offerLoad(0.02, 15).shedCount).isZero();
+  }
+
+  /** The latency rises from 25 to 800 ms of a timeout of 1 s, whatever the concurrency. */
+  @Test
+  @ExpectedToFail(
+      value = "A trial delays requests that then have too little time left",
+      withExceptions = AssertionError.class)
+  void trialMakesNoRequestOfAHealthyServiceLate() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.offerLoad(1, 10);
+
+    service.slowdownFactor = 32;
+    Counts counts = service.offerLoad(1, 15);
+    service.drainRequests();
+
+    assertThat(counts.answeredCount).isEqualTo(counts.offeredCount);
+  }
+
   private void runClient() {
     var unused =
         gate.acquireAsync(RequestContext.DEFAULT)

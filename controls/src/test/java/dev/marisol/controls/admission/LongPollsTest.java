@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long polls neither hide an overload nor are shed for it, and slow work is still limited. */
 class LongPollsTest {
@@ -236,6 +237,20 @@ class LongPollsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Until long polls are declared, slow asynchronous work looks like one",
+      withExceptions = AssertionError.class)
+  void slowAsynchronousWorkIsLimitedWithoutADeclaration() {
+    service.isAsynchronous = true;
+    service.slowdownFactor = 200;
+    service.offerLoad(0.7 / 200, 100);
+
+    service.offerLoad(2.0 / 200, 600);
+
+    assertThat(service.gate.getRunningCount()).isLessThan(50);
+  }
+
+  @Test
   void asynchronousRouteRecoversFromAStallInAnOverload() {
     declaresLongPolls = true;
     service.isAsynchronous = !declaresLongPolls;
@@ -336,6 +351,16 @@ class LongPollsTest {
     Counts checkouts = offerReportsAndCheckouts(9, 60);
 
     assertThat(checkouts.answeredCount).isGreaterThan((int) (0.7 * checkouts.offeredCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Most checkouts are lost with 2 of the seeds 1 to 36",
+      withExceptions = AssertionError.class)
+  void slightOverloadDoesNotStarveACriticalRouteWithOtherArrivals() {
+    random.setSeed(19);
+
+    slightOverloadOfASlowRouteDoesNotStarveACriticalRouteOfItsPool();
   }
 
   /** Reports of 5 s and 30 checkouts a second of 40 ms share a pool. Counts the checkouts. */

@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two routes of one adaptive gate, each with a pool of its own, on a simulated clock. */
 class SeparatePoolsTest {
@@ -17,7 +18,7 @@ class SeparatePoolsTest {
   private final ManualClock clock = new ManualClock();
   private final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
   private final Random random = new Random(1);
-  private final Route fastRoute = new Route("fast", 2, 660);
+  private Route fastRoute = new Route("fast", 2, 660);
   private final Route slowRoute = new Route("slow", 14, 72);
 
   @Test
@@ -31,6 +32,17 @@ class SeparatePoolsTest {
 
     assertThat(fastRoute.answeredCount / 20.0).isGreaterThan(0.8 * fastRoute.capacity);
     assertThat(slowRoute.answeredCount / 20.0).isGreaterThan(0.8 * slowRoute.capacity);
+  }
+
+  /** The service times are 100 and 194 ms. */
+  @Test
+  @ExpectedToFail(
+      value = "Routes with similar delays share one limit",
+      withExceptions = AssertionError.class)
+  void eachOverloadedRouteKeepsItsPoolBusyIfTheirDelaysAreSimilar() {
+    fastRoute = new Route("fast", 60, 600);
+
+    eachOverloadedRouteKeepsItsPoolBusy();
   }
 
   private void offerLoad(double loadFactor, int seconds) {

@@ -3,8 +3,10 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.admission.SimulatedService.Model;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overload reaches a gate that has never seen the bottleneck. */
 class StartInOverloadTest {
@@ -37,5 +39,13 @@ class StartInOverloadTest {
 
     assertThat(service.offerLoad(loadFactor, 5).answeredCount / 5.0)
         .isGreaterThan(0.9 * Model.RETROGRADE.capacity);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The service fills with delayed requests before their latency is seen to rise",
+      withExceptions = AssertionError.class)
+  void retrogradeServiceOfManyRoutesRecoversIfItsRiseIsSeenLate() {
+    retrogradeServiceOfManyRoutesRecovers(2, 17);
   }
 }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard replaces the machine of a member. Replica 0 leads first. */
 class ReplacementTest {
@@ -113,6 +114,23 @@ class ReplacementTest {
     shard.runForMillis(100);
     assertThat(shard.readHistory(2).position().index()).isEqualTo(lastIndex);
     assertThat(learner.isInPhase(ReplicaPhase.LEARNER)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "From the entry until its commit, neither machine of the moved member counts",
+      withExceptions = AssertionError.class)
+  void servesIfAnotherMemberDiesWhileAMoveIsBeingCommitted() {
+    SimulatedShard shard = createShard(3);
+    shard.startLearner(2);
+    long lastIndex = shard.readHistory(0).position().index();
+    shard.blockLink(0, 1);
+    shard.waitUntil("the entry", 300, () -> shard.readHistory(0).position().index() > lastIndex);
+
+    shard.getNode(1).kill();
+    shard.runForMillis(10_000);
+
+    assertServesEveryBooking(shard);
   }
 
   /** The other two may have committed the entry, and may elect a leader in the same term. */

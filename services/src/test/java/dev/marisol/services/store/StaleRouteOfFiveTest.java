@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replica 4 of five is replaced but keeps running. Replica 3 then reaches the old machine. */
 class StaleRouteOfFiveTest {
@@ -54,5 +55,18 @@ class StaleRouteOfFiveTest {
     shard.world.runUntil(() -> false, SECONDS.toNanos(3));
     assertThat(shard.callWithoutInvariants(0, SimulatedShard.createRequest(0)))
         .isInstanceOf(BookingResult.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The follower takes a stall of the old machine for its absence",
+      withExceptions = AssertionError.class)
+  void replacementStaysPastItsGateAfterAStallOfTheOldMachine() {
+    shard.getNode(4).pause();
+    shard.world.runUntil(() -> false, SECONDS.toNanos(2));
+    shard.getNode(4).resume();
+
+    assertThat(shard.world.runUntil(() -> !replacement.isRecovered(), SECONDS.toNanos(10)))
+        .isFalse();
   }
 }

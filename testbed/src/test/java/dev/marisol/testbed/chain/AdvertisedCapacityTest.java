@@ -190,6 +190,27 @@ class AdvertisedCapacityTest {
     assertThat(during.get(Figure.GOODPUT)).isGreaterThan(0.9);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Polls take most of the CPU of a quiet node, and count as the cost of its requests",
+      withExceptions = AssertionError.class)
+  void isAtALowLoadOverHalfOfARateThatTheSameQuotaServes() throws Exception {
+    RunResult result =
+        simulateChain(
+            """
+            recovery_window: 1s
+            inventory: {trains: 500, days: 20}
+            workload: {rate: 500, booking_share: 0.05}
+            store: {capacity: 50000}
+            gateway: {cpu: 0.3}
+            faults: [{at: 5s, type: surge, factor: 40, duration: 3s}]
+            """);
+    Figures during = result.periods().duringTrigger();
+
+    assertThat(result.periods().preTrigger().get(Figure.ADVERTISED_CAPACITY))
+        .isGreaterThan(0.5 * during.get(Figure.REQUEST_RATE) * during.get(Figure.GOODPUT));
+  }
+
   /** Returns seconds 5 to 9 of a surge from 2,000 requests/s. */
   private List<Figures> simulateThrottledGateway(String controls, int seed, double surgeFactor)
       throws Exception {

@@ -547,6 +547,82 @@ class BrokenPromisesTest {
     assertPromiseHolds(Promise.AMPLIFICATION, "off", LATE_RESCUE.formatted("150s"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A refusal waits for the retransmission of a lost packet",
+      withExceptions = AssertionError.class)
+  void overloadedGatewayRefusesInTimeUnderPacketLoss() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000}
+        gateway: {capacity: 1500}
+        faults:
+          - {at: 3s, type: surge, factor: 3, duration: 4s}
+          - {at: 3s, type: packet_loss, target: gateway, share: 0.05, duration: 4s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No control sheds for lack of packets",
+      withExceptions = AssertionError.class)
+  void gatewayWithoutSparePacketsRefusesInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000}
+        faults:
+          - {at: 3s, type: packet_limit, target: gateway, packet_rate: 30, max_queue_delay: 2s, duration: 4s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gateway cannot see a slow link behind the booking tier, so it resends the read",
+      withExceptions = AssertionError.class)
+  void readsOfAFailingStoreBehindASlowLinkAreRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500, booking_share: 0, train_skew: 0}
+        cache: {ttl: 2s}
+        store: {capacity: 2000}
+        faults:
+          - {at: 3s, type: delay, target: store, latency: 60ms, duration: 8s}
+          - {at: 6s, type: error, target: store, share: 1, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Refusals just after the pause take up to 250 ms",
+      withExceptions = AssertionError.class)
+  void resumedGatewayRefusesTheRetriesOfItsBacklogInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 3000}
+        faults: [{at: 3s, type: pause, target: gateway, duration: 3s}]
+        """);
+  }
+
   private void assertPromiseHolds(Promise promise, String yaml) throws Exception {
     assertPromiseHolds(promise, "on", yaml);
   }

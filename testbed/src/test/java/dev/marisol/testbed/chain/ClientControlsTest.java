@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code fairness} and {@code waiting-room} on a chain whose people need 70% of one tier. */
 @SlowSimulation
@@ -109,6 +110,24 @@ class ClientControlsTest {
 
     assertThat(people.waitingJourneys()).isGreaterThan(1000);
     assertThat(people.lostJourneys()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bot that was light counts as heavy only after its surge has begun",
+      withExceptions = AssertionError.class)
+  void fairnessKeepsEveryRequestOfPeopleWhenManyLightBotsSurge() throws Exception {
+    String scenario =
+        CHAIN
+            + """
+            gateway: {capacity: 720}
+            populations:
+              - {name: people, share: 0.9, journey: buy}
+              - {name: bots, share: 0.1, client_count: 200, unwelcome: true, rider: {cooperative: false, retries: 0}}
+            faults: [{at: 5s, type: surge, population: bots, factor: 120, duration: 4s}]
+            """;
+
+    assertThat(runScenario(scenario, "on").lostRequests()).isZero();
   }
 
   private static long countLostAfterAdmission(PopulationResult people) {

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays the service's part in journeys, without a network. */
 class ServiceSessionTest {
@@ -125,6 +126,31 @@ class ServiceSessionTest {
     sendRequest(PAY);
     assertThat(request.id()).as("the id of a refresh").isEqualTo(id);
     assertThat(sendResponse(401, "")).isEqualTo(Continuation.RESEND);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only a 401 leads to a login", withExceptions = AssertionError.class)
+  void logsInAgainAfterARedirectToTheLogin() throws IOException {
+    holdSeat("h1");
+    answerLogin("expired");
+    sendRequest(PAY);
+
+    sendResponse(302, "", "location: /api/sessions/3");
+
+    assertThat(sendRequest(PAY)).isEqualTo("POST /api/sessions/3");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only a 401 leads to a login", withExceptions = AssertionError.class)
+  void logsInAgainAfterAGraphqlErrorThatRejectsTheToken() throws IOException {
+    loadScenario(DOCUMENT.withAssignment("service.requests.3.expect={graphql: true}"));
+    holdSeat("h1");
+    answerLogin("expired");
+    sendRequest(PAY);
+
+    sendResponse(200, "{\"errors\": [{\"extensions\": {\"code\": \"UNAUTHENTICATED\"}}]}");
+
+    assertThat(sendRequest(PAY)).isEqualTo("POST /api/sessions/3");
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run starts in the steady state, so the time of a fault does not change its result. */
 @SlowSimulation
@@ -82,6 +83,29 @@ class SteadyStartTest {
       assertThat(simulateScenario(scenario, "off").periods().preTrigger().get(Figure.HIT_RATIO))
           .isCloseTo(Prediction.of(scenario).hitRatio(), within(0.01));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The preloaded read counts ignore that a journey repeats its key",
+      withExceptions = AssertionError.class)
+  void journeysMissAsOftenEarlyAsLateWithEvictionByFrequency() throws Exception {
+    List<Double> missRatios = new ArrayList<>();
+    for (String triggerTime : List.of("5s", "70s")) {
+      Scenario scenario =
+          SmallScenarios.shrink(
+              ScenarioDocument.load("steady"),
+              "store.capacity=25000",
+              "recovery_window=1s",
+              "cache={ttl: 1h, max_entries: 4000, eviction: frequency}",
+              "trigger={at: " + triggerTime + ", duration: 1s}",
+              "populations=[{name: people, share: 1, journey: buy}]",
+              "journeys.buy=[{request: availability, repeat: 20, think_time: 500ms}, {request: booking}]");
+      missRatios.add(
+          1 - simulateScenario(scenario, "off").periods().preTrigger().get(Figure.HIT_RATIO));
+    }
+
+    assertThat(missRatios.get(0)).isCloseTo(missRatios.get(1), withinPercentage(10));
   }
 
   private RunResult simulateScenario(Scenario scenario, String controls) throws Exception {
