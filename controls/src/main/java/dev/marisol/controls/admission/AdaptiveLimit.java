@@ -176,9 +176,9 @@ final class AdaptiveLimit implements LimitEstimator {
     }
     if (isFailure) {
       route.breaker.recordFailure(sample);
-    } else if (sample.isOverdue
-        && sample.mayBeLongPoll
-        && outcome == Outcome.SUCCESS
+    }
+    boolean isLateAnswer = sample.isOverdue && sample.mayBeLongPoll && outcome == Outcome.SUCCESS;
+    if (route.recordLateness(sample, isLateAnswer, nowNanos)
         && route.breaker.recordLongPoll(nowNanos)) {
       route.setBaseline(Math.max(route.baselineNanos, (double) sample.activeNanos));
       if (route.group != null) {

@@ -86,6 +86,11 @@ final class RouteLoad {
   /** The latest start of a request that has succeeded. */
   long successStartNanos;
 
+  /** Whether requests have ended only late since {@link #drainNanos}, with no backlog left. */
+  private boolean isDrained;
+
+  private long drainNanos;
+
   /** The baseline, or 0 before the first measurement. */
   double baselineNanos;
 
@@ -150,6 +155,19 @@ final class RouteLoad {
         measureInitialBaseline();
       }
     }
+  }
+
+  /**
+   * Records the end of a request, and returns whether it is a late answer that no backlog explains.
+   * A backlog's last answers follow within a timeout once it has drained, while polls go on.
+   */
+  boolean recordLateness(Sample sample, boolean isLateAnswer, long nowNanos) {
+    boolean wasDrained = isDrained;
+    isDrained = isLateAnswer && countedCount * baselineNanos < sample.timeoutNanos;
+    drainNanos = wasDrained ? drainNanos : nowNanos;
+    boolean isLimited = breaker.isUsuallyTimely() && (breaker.isOpen() || group != null);
+    return isLateAnswer
+        && (!isLimited || (isDrained && nowNanos - drainNanos > sample.timeoutNanos));
   }
 
   /** {@code gateCount} is the number of requests that run in the whole gate. */
