@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.commons.lang3.Validate;
 
@@ -78,6 +79,17 @@ record ChainMarks(int formatVersion, long restoredAtMillis, Map<Integer, HighWat
       raised = raised.raiseMark(mark.shard(), mark.mark());
     }
     return raised;
+  }
+
+  /**
+   * Returns these marks, with that of {@code other} for each of {@code shardIndexes} that it has.
+   */
+  ChainMarks replaceMarks(Set<Integer> shardIndexes, ChainMarks other) {
+    Map<Integer, HighWaterMark> replaced = new TreeMap<>(shards);
+    replaced.replaceAll(
+        (shard, mark) ->
+            shardIndexes.contains(shard) ? other.shards.getOrDefault(shard, mark) : mark);
+    return new ChainMarks(FORMAT_VERSION, restoredAtMillis, replaced);
   }
 
   /** Returns a shard that shows that these marks and {@code other} are not of one chain. */

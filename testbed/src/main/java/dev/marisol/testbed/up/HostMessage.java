@@ -36,7 +36,7 @@ sealed interface HostMessage {
    *
    * @param nodes those that have a process
    * @param nodesWithFiles the replicas whose directories held files when the host started
-   * @param marks all that the host knows of, from its file, its replicas and other hosts
+   * @param marks those that a starting host adopts; see {@link MarkFile#getSharedMarks}
    * @param observedMarks those that its replicas have reported since it started
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
    * @param tiers the latest change of each tier that has been scaled

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.io.function.IORunnable;
 
 /**
@@ -34,6 +35,10 @@ final class MarkFile implements MarkRecorder {
 
   private volatile ChainMarks marks;
   private volatile ChainMarks observedMarks;
+
+  /** What the replicas of other hosts have reported since this one started. */
+  private ChainMarks remoteMarks = ChainMarks.NONE;
+
   private ChainMarks savedMarks;
   private volatile boolean hasFailed;
 
@@ -53,6 +58,16 @@ final class MarkFile implements MarkRecorder {
   /** Returns the marks that this host's replicas have reported since it started. */
   ChainMarks getObservedMarks() {
     return observedMarks;
+  }
+
+  /**
+   * Returns the marks that a starting host adopts. A stored mark that a leader has not reached can
+   * no longer keep its shard from serving, and may be of a copy. So it stays on this host.
+   *
+   * @param servedShards those that have had a leader since this host started
+   */
+  synchronized ChainMarks getSharedMarks(Set<Integer> servedShards) {
+    return marks.replaceMarks(servedShards, observedMarks.mergeWith(remoteMarks));
   }
 
   /** Reads the replicas' files first, since one that was just killed may have raised the mark. */
@@ -81,6 +96,7 @@ final class MarkFile implements MarkRecorder {
   synchronized void receiveReport(HostMessage.Report report) {
     if (marks.findContradiction(report.marks()).isEmpty()) {
       adoptMarks(report.observedMarks());
+      remoteMarks = remoteMarks.mergeWith(report.observedMarks());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.marisol.testbed.up;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
@@ -59,6 +60,9 @@ final class NetworkedHosts implements OtherHosts {
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
+
+  /** The shards that have had a leader since this host started. */
+  private final Set<Integer> servedShards = new TreeSet<>();
 
   private @Nullable String hostConflict;
 
@@ -374,7 +378,7 @@ final class NetworkedHosts implements OtherHosts {
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
         nodesWithFiles.stream().filter(layout::isLocal).collect(Collectors.toSet()),
-        markFile.getMarks(),
+        markFile.getSharedMarks(servedShards),
         markFile.getObservedMarks(),
         awaitedFaultIds,
         repairs.getReport(),
@@ -384,6 +388,9 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   private void pollHosts(ClusterConsole console) {
+    group.getRecorder().getLatestSamples().getSamples().stream()
+        .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
+        .forEach(sample -> servedShards.add(topology.getShard(sample.node())));
     for (int host : links.listOtherHosts()) {
       var unused =
           requestReport(host)

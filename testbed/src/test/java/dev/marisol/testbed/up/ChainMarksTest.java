@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,17 @@ class ChainMarksTest {
     ChainMarks marks = createMarks(1000, SHARD_ID, 3);
 
     assertThat(marks.mergeWith(marks.restoreAt(10)).hasPendingRestore()).isTrue();
+  }
+
+  /** A host of another chain sees leaders too, and its marks must still show that it is foreign. */
+  @Test
+  void storedMarkIsReplacedOnlyByAnObservedMarkOfAServedShard() {
+    ChainMarks stored = createMarks(0, SHARD_ID, 9);
+    ChainMarks observed = createMarks(0, SHARD_ID, 3);
+
+    assertThat(stored.replaceMarks(Set.of(0), observed)).isEqualTo(observed);
+    assertThat(stored.replaceMarks(Set.of(1), observed)).isEqualTo(stored);
+    assertThat(stored.replaceMarks(Set.of(0), ChainMarks.NONE)).isEqualTo(stored);
   }
 
   private static ChainMarks createMarks(long restoredAtMillis, long shardId, int count) {

@@ -34,6 +34,9 @@ class HighWaterMarksIT {
   /** One port for each of the four hosts, three for each node, and three more for the replica. */
   private static final int HOST_PORT_COUNT = 4 + 3 * 4 + 3;
 
+  /** The same for three hosts and three replicas. */
+  private static final int REPLICATED_PORT_COUNT = 3 + 3 * 6 + 3 * 3;
+
   @TempDir private Path root;
   private final List<MarisolProcess> processes = new ArrayList<>();
 
@@ -207,6 +210,39 @@ class HighWaterMarksIT {
     }
   }
 
+  /** The last host has the marks of a copy that ran further by itself. */
+  @Test
+  void rollingRestartDoesNotSpreadOneHostsWrongMarks() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(REPLICATED_PORT_COUNT);
+      List<MarisolProcess> hosts = new ArrayList<>();
+      for (int hostIndex = 0; hostIndex < 3; hostIndex++) {
+        hosts.add(startHost(hostIndex, 3, 3, basePort));
+      }
+      for (MarisolProcess host : hosts) {
+        host.waitForOutput("Serving");
+      }
+      new BookingClient(root.resolve("0")).bookSeats(0, 5);
+      waitForMark("2", 5);
+      stopProcess(hosts.get(2));
+      Path marksFile = root.resolve("2").resolve(ChainMarks.FILE_NAME);
+      Files.writeString(
+          marksFile,
+          Files.readString(marksFile).replaceAll("(\"booking_count\" : )[0-9]+", "$11000"));
+      startHost(2, 3, 3, basePort).waitForOutput("replicates but will not lead");
+
+      for (int hostIndex = 0; hostIndex < 2; hostIndex++) {
+        stopProcess(hosts.get(hostIndex));
+        startHost(hostIndex, 3, 3, basePort).waitForOutput("Serving");
+        assertThat(readMarkedCount(Integer.toString(hostIndex))).isEqualTo(5);
+      }
+      BookingClient riders = new BookingClient(root.resolve("0"));
+      riders.bookSeats(5, 8);
+      assertThat(riders.listMissingBookings(8)).isEmpty();
+      assertThat(readMarkedCount("2")).isEqualTo(1000);
+    }
+  }
+
   private int readMarkedCount(String name) throws IOException {
     return new ClusterData(root.resolve(name)).getMarks().getMark(0).bookingCount();
   }
@@ -242,10 +278,15 @@ class HighWaterMarksIT {
   }
 
   private MarisolProcess startHost(int hostIndex, int basePort) throws IOException {
+    return startHost(hostIndex, STORE_HOST_INDEX + 1, 1, basePort);
+  }
+
+  private MarisolProcess startHost(int hostIndex, int hostCount, int replicaCount, int basePort)
+      throws IOException {
     return startUp(
         Integer.toString(hostIndex),
-        1,
-        "--hosts=127.0.0.1" + ",127.0.0.1".repeat(STORE_HOST_INDEX),
+        replicaCount,
+        "--hosts=127.0.0.1" + ",127.0.0.1".repeat(hostCount - 1),
         // A stale entry must not expire before the test reads it.
         "--set=cache.ttl=10m",
         "--bind=127.0.0.1",

@@ -76,7 +76,7 @@ public enum DirectoryConflict {
     if (this == OTHER_MARK) {
       return ("%s replicates but will not lead: its shard serves, and %s. If that host's directory"
               + " was of a copy that ran by itself, stop it, delete DIR/high-water-marks.json and"
-              + " DIR/high-water-marks there, and start it again before any other. Otherwise the"
+              + " DIR/high-water-marks there, and start it again. Otherwise the"
               + " shard runs on old directories: stop the chain, and put back its own")
           .formatted(name, cause);
     }
