@@ -144,7 +144,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   private void startExchange(ClientStream target) {
     exchange = new Exchange(loop, target, request, match);
-    exchange.startAt(arrivalNanos);
+    exchange.startAt(arrivalNanos, NanoClock.SYSTEM.nanoTime());
   }
 
   private void answerFollower(Optional<SharedResponse> shared) {

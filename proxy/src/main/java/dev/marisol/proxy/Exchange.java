@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * long it waits, and may be polling.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
-final class Exchange extends LoopMember implements RequestHandler {
+final class Exchange extends LoopMember implements RequestHandler, StartQueue.Entry {
   /** The upstream keeps working for a client that has left, so its permit is kept for this long. */
   private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
 
@@ -54,6 +54,8 @@ final class Exchange extends LoopMember implements RequestHandler {
   private @Nullable Permit permit;
   private @Nullable UpstreamCall call;
   private boolean hasResponseBegun;
+  private long arrivalNanos;
+  private long submissionNanos;
   private long progressNanos;
 
   Exchange(ProxyLoop loop, ClientStream client, ClientRequest request, RouteTable.Match match) {
@@ -67,11 +69,24 @@ final class Exchange extends LoopMember implements RequestHandler {
 
   @Override
   public void start() {
-    startAt(NanoClock.SYSTEM.nanoTime());
+    long nowNanos = NanoClock.SYSTEM.nanoTime();
+    startAt(nowNanos, nowNanos);
   }
 
   /** Starts a request that arrived at {@code arrivalNanos}. */
-  void startAt(long arrivalNanos) {
+  void startAt(long arrivalNanos, long nowNanos) {
+    this.arrivalNanos = arrivalNanos;
+    submissionNanos = nowNanos;
+    loop.submitRequest(this, match.priority().isCritical());
+  }
+
+  @Override
+  public long getSubmissionNanos() {
+    return submissionNanos;
+  }
+
+  @Override
+  public void startNow() {
     HttpHeaders headers = request.head().headers();
     try {
       context =
@@ -201,7 +216,8 @@ final class Exchange extends LoopMember implements RequestHandler {
     }
   }
 
-  boolean hasClient() {
+  @Override
+  public boolean hasClient() {
     return client != null;
   }
 

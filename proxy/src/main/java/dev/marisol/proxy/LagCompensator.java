@@ -40,7 +40,7 @@ final class LagCompensator {
     scheduleIdleCheck();
   }
 
-  /** Called after each iteration that has written something. */
+  /** Called after each iteration that has read a request or written something. */
   void endIteration() {
     resumePermits(++iteration);
   }

@@ -10,6 +10,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,15 +27,20 @@ final class ProxyLoop {
   /** During a drain, a busy client gets this long to learn of the close from a response. */
   private static final long DRAIN_IDLE_NANOS = SECONDS.toNanos(1);
 
+  /** The callers' timeout if none is set. The gate assumes the same. */
+  private static final long ASSUMED_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ProxyLoop.class);
 
   final EventLoop eventLoop;
   final ProxyControls controls;
   final LagCompensator lagCompensator;
+  private final StartQueue startQueue;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
   private final Queue<DeferredFlush> pendingFlushes = new ArrayDeque<>();
   private final Runnable flushTask = this::flushChannels;
+  private final Runnable batchTask = this::startBatch;
   private boolean isFlushScheduled;
   private boolean isDraining;
   private int homeIndex;
@@ -71,6 +77,11 @@ final class ProxyLoop {
             (task, delayNanos) -> {
               var unused = eventLoop.schedule(task, delayNanos, NANOSECONDS);
             });
+    Duration timeout = controls.settings.timeout();
+    startQueue =
+        new StartQueue(
+            timeout.equals(ProxySettings.NO_TIMEOUT) ? ASSUMED_TIMEOUT_NANOS : timeout.toNanos(),
+            coarseNanos);
     pools = controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
         eventLoop.scheduleWithFixedDelay(
@@ -84,6 +95,22 @@ final class ProxyLoop {
     return match.isCoalesced() && request.isRead()
         ? new CoalescedRead(this, client, request, match)
         : new Exchange(this, client, request, match);
+  }
+
+  /** Starts {@code request} now, or in a later iteration if this one has started a full batch. */
+  void submitRequest(StartQueue.Entry request, boolean isCritical) {
+    scheduleFlush();
+    startQueue.submitEntry(request, isCritical);
+  }
+
+  private void startBatch() {
+    scheduleFlush();
+    startQueue.startBatch();
+  }
+
+  /** Returns for how long requests wait for this loop. Thread-safe. */
+  long getStartDelayNanos() {
+    return startQueue.getDelayNanos();
   }
 
   /** Returns the pool of the upstream for the next attempt, which is added to {@code attempts}. */
@@ -161,6 +188,10 @@ final class ProxyLoop {
       }
     } finally {
       isFlushScheduled = false;
+      if (startQueue.endIteration(System.nanoTime())) {
+        // A task from the tail task runs after the next poll, which then does not block.
+        eventLoop.execute(batchTask);
+      }
     }
     lagCompensator.endIteration();
   }

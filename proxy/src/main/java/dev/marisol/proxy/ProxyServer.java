@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A running proxy. Thread-safe. */
@@ -54,8 +53,8 @@ public final class ProxyServer implements AutoCloseable {
   private final ScheduledExecutorService resolver =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("proxy-resolver", /* daemon= */ true));
-  private final int maxConnectionCount = findMaxConnectionCount();
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AcceptThrottle throttle =
+      new AcceptThrottle(findMaxConnectionCount(), this::findMinStartDelayNanos);
   private @Nullable Channel listener;
   private @Nullable HTTPServer metricsServer;
 
@@ -67,7 +66,11 @@ public final class ProxyServer implements AutoCloseable {
     }
     controls = new ProxyControls(settings, List.copyOf(upstreams));
     controls.metrics.registerGauge(
-        "connections", "Open client connections.", out -> out.call(connectionCount.get()));
+        "connections", "Open client connections.", out -> out.call(throttle.getConnectionCount()));
+    controls.metrics.registerGauge(
+        "cpu_delay_seconds",
+        "The time for which requests wait for the proxy's own CPU, on its least busy event loop.",
+        out -> out.call(findMinStartDelayNanos() / 1e9));
   }
 
   /**
@@ -117,6 +120,7 @@ public final class ProxyServer implements AutoCloseable {
             .group(group)
             .channelFactory(Transport.getServerFactory())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
+            .handler(throttle)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -154,8 +158,8 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, @Nullable SslContext tls) {
-    addConnectionCount(channel.parent(), 1);
-    channel.closeFuture().addListener(closed -> addConnectionCount(channel.parent(), -1));
+    throttle.addConnectionCount(channel.parent(), 1);
+    channel.closeFuture().addListener(closed -> throttle.addConnectionCount(channel.parent(), -1));
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -163,15 +167,8 @@ public final class ProxyServer implements AutoCloseable {
     channel.pipeline().addLast(new ProtocolDetector(channel, loop), new ClosingHandler());
   }
 
-  /** At the limit, further connections wait in the kernel's accept queue. */
-  private void addConnectionCount(Channel serverChannel, int change) {
-    int count = connectionCount.addAndGet(change);
-    if (count == (change > 0 ? maxConnectionCount : maxConnectionCount - 1)) {
-      serverChannel
-          .eventLoop()
-          .execute(
-              () -> serverChannel.config().setAutoRead(connectionCount.get() < maxConnectionCount));
-    }
+  private long findMinStartDelayNanos() {
+    return loops.values().stream().mapToLong(ProxyLoop::getStartDelayNanos).min().orElse(0);
   }
 
   /** Each client connection may need a second file descriptor for its upstream. */
@@ -213,10 +210,10 @@ public final class ProxyServer implements AutoCloseable {
     for (ProxyLoop loop : loops.values()) {
       loop.eventLoop.submit(loop::beginDraining).await();
     }
-    while (connectionCount.get() > 0 && System.nanoTime() - endNanos < 0) {
+    while (throttle.getConnectionCount() > 0 && System.nanoTime() - endNanos < 0) {
       Thread.sleep(DRAIN_POLL_MILLIS);
     }
-    return connectionCount.get();
+    return throttle.getConnectionCount();
   }
 
   /** Closes every connection at once. */
