@@ -338,10 +338,17 @@ final class AdaptiveLimit implements LimitEstimator {
       return;
     }
     failingRouteCount += wasOpen ? -1 : 1;
+    if (!wasOpen) {
+      route.drainMeter.reset(updateNanos);
+    }
     if (route.group != null) {
       route.group.setMember(route, false);
     } else if (wasOpen && !isAlwaysLimited && !route.breaker.isPollRoute()) {
-      int limit = getProbeLimit(route, route.timeoutNanos) + 1;
+      double drainedCount = route.drainMeter.estimateConcurrency(updateNanos);
+      int limit =
+          Math.max(
+              getProbeLimit(route, route.timeoutNanos) + 1,
+              (int) Math.min(bounds.max(), Math.ceil(drainedCount)));
       RouteGroup group =
           groups.stream()
               .filter(other -> other.hasJustResumed(updateNanos))

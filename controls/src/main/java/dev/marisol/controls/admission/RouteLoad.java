@@ -35,6 +35,7 @@ final class RouteLoad {
 
   final FailureBreaker breaker = new FailureBreaker();
   final BottleneckDetector bottleneckDetector = new BottleneckDetector();
+  final DrainMeter drainMeter = new DrainMeter();
 
   /** The totals of the current round of its group's {@link LimitTracker}. */
   final Totals round = new Totals();
@@ -149,6 +150,9 @@ final class RouteLoad {
     }
     if (sample.outcome == Outcome.SUCCESS) {
       usefulConcurrency++;
+      if (breaker.isOpen()) {
+        drainMeter.recordSuccess(sample);
+      }
       successNanos = nowNanos;
       successStartNanos += Math.max(0, sample.startNanos - successStartNanos);
       if (baselineNanos == 0) {
