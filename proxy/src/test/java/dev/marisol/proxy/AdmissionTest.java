@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,28 @@ class AdmissionTest {
     }
     assertThat(ControlSocket.switchMode(port, Mode.ENFORCE)).isZero();
     assertThat(readMetric(proxy, "shed_total")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void answersEachRequestOfABurstOfManyBatchesWithItsOwnBody(Hop hop) throws IOException {
+    upstream.serve((head, server) -> server.writeOk(server.readBody(head)));
+    ProxyServer front = fixture.startProxy(hop, upstream);
+    List<RawConnection> clients = new ArrayList<>();
+    for (int index = 0; index < 8 * StartQueue.MIN_BATCH_SIZE; index++) {
+      clients.add(fixture.connect(front));
+    }
+
+    for (int round = 0; round < 5; round++) {
+      for (int index = 0; index < clients.size(); index++) {
+        clients
+            .get(index)
+            .writeLines("POST / HTTP/1.1\nHost: shop\nContent-Length: 4\n\n" + (1000 + index));
+      }
+      for (int index = 0; index < clients.size(); index++) {
+        assertThat(clients.get(index).readMessageBody()).isEqualTo(Integer.toString(1000 + index));
+      }
+    }
   }
 
   @Test

@@ -95,6 +95,12 @@ final class RouteLoad {
   /** The baseline, or 0 before the first measurement. */
   double baselineNanos;
 
+  /**
+   * The {@linkplain Totals#getTypicalNanos latency of its cache misses} without a queue, or 0 before
+   * the first period. It rises as slowly as the baseline.
+   */
+  double missBaselineNanos;
+
   /** The successes per nanosecond in the last period without a limit. */
   double usualRate;
 
@@ -244,6 +250,10 @@ final class RouteLoad {
               : usualRate == 0
                   ? firstNanos
                   : Math.min(MAX_BASELINE_RISE * baselineNanos, blendedNanos));
+      missBaselineNanos =
+          usualRate == 0
+              ? period.getTypicalNanos()
+              : Math.min(MAX_BASELINE_RISE * missBaselineNanos, period.getTypicalNanos());
       isSteady = period.getCostNanos() < 1.5 * baselineNanos;
       usualRate = (double) period.successCount / periodNanos;
       usualConcurrency = usualRate * baselineNanos;

@@ -21,6 +21,13 @@ class LateDetectionTest {
     assertThat(measureSlowdownGoodput(Model.POOL, 0.3, 24)).isGreaterThan(0.95 * 0.64);
   }
 
+  /** The requests that entered before the stall was seen take half of the time to drain. */
+  @Test
+  void usesTheWholePoolOnceItsQueueHasDrained() {
+    assertThat(measureSlowdownGoodput(Model.POOL, 0.3, 24)).isGreaterThan(0.45);
+    assertThat(measureSlowdownGoodput(Model.LARGE_POOL, 0.3, 12)).isGreaterThan(0.7);
+  }
+
   @Test
   void keepsMostOfTheCapacityInASlowdownOfANoisyService() {
     assertThat(measureSlowdownGoodput(Model.EXPONENTIAL, 0.7, 10)).isGreaterThan(0.95 * 0.75);
