@@ -2,11 +2,12 @@
 //
 // Arrivals are Poisson. A request takes the most recently used idle connection or opens a new one,
 // and its timeout closes that connection. Latency counts from the scheduled time. The program polls
-// without sleeping, so it needs a core of its own. A response must fit in one segment.
+// without sleeping, but yields its core. A response must fit in one segment.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <math.h>
 #include <netinet/tcp.h>
+#include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -106,10 +107,11 @@ int main(int argument_count, char **arguments) {
   requests = calloc(request_count, sizeof *requests);
   latencies = calloc(request_count + 1, sizeof *latencies);
   epoll_fd = epoll_create1(0);
-  double first_seconds = read_seconds(), next_seconds = first_seconds;
+  double first_seconds = read_seconds(), next_seconds = first_seconds, max_lag_seconds = 0;
   while (oldest_index < request_count) {
     double now_seconds = read_seconds();
     for (; started_count < request_count && next_seconds <= now_seconds; started_count++) {
+      max_lag_seconds = fmax(max_lag_seconds, now_seconds - next_seconds);
       start_request(started_count, next_seconds);
       next_seconds -= log(1 - drand48()) / rate;
     }
@@ -122,9 +124,11 @@ int main(int argument_count, char **arguments) {
     for (int index = epoll_wait(epoll_fd, events, MAX_EVENT_COUNT, 0) - 1; index >= 0; index--) {
       handle_event(events[index].data.fd, events[index].events);
     }
+    sched_yield();
   }
   qsort(latencies, answer_count, sizeof *latencies, compare_doubles);
-  printf("%.0f answers/s, %d refused, %d lost, p50 %.0f us, p99 %.0f us\n", answer_count / (next_seconds - first_seconds),
-         refusal_count, request_count - answer_count - refusal_count, 1e6 * latencies[answer_count / 2],
-         1e6 * latencies[(int)(0.99 * answer_count)]);
+  printf("%.0f answers/s, %d refused, %d lost, p50 %.0f us, p99 %.0f us, %.0f ms of lag\n",
+         answer_count / (next_seconds - first_seconds), refusal_count,
+         request_count - answer_count - refusal_count, 1e6 * latencies[answer_count / 2],
+         1e6 * latencies[(int)(0.99 * answer_count)], 1e3 * max_lag_seconds);
 }

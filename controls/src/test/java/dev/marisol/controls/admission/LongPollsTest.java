@@ -354,9 +354,6 @@ class LongPollsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Most checkouts are lost with 2 of the seeds 1 to 36",
-      withExceptions = AssertionError.class)
   void slightOverloadDoesNotStarveACriticalRouteWithOtherArrivals() {
     random.setSeed(19);
 
