@@ -14,8 +14,8 @@ import java.util.function.LongSupplier;
  * has too many, or has no CPU for more.
  *
  * <p>Netty accepts up to 16 connections in an iteration. While requests wait in every {@link
- * StartQueue}, each such batch is followed by a pause that grows with that wait. Accepting and refusing
- * the excess instead would take the CPU of the answers; see journal/proxy-start-queue.md.
+ * StartQueue}, each such batch is followed by a pause that grows with that wait. Accepting and
+ * refusing the excess instead would take the CPU of the answers; see journal/proxy-start-queue.md.
  */
 final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   /** A shorter wait may be a burst, which needs its new connections at once. */

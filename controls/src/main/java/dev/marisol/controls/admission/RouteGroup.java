@@ -267,7 +267,9 @@ final class RouteGroup {
     double cheapNanos = totalNanos / usefulCount / CHEAP_RATIO;
     // The bounds for a route that is already cheap are wider, so that it does not alternate.
     Predicate<RouteLoad> isFast =
-        route -> Math.max(route.baselineNanos, route.missBaselineNanos / 2) < (route.isCheap ? 3 : 1) * cheapNanos;
+        route ->
+            Math.max(route.baselineNanos, route.missBaselineNanos / 2)
+                < (route.isCheap ? 3 : 1) * cheapNanos;
     double cheapShare =
         routes.stream().filter(isFast).mapToDouble(route -> route.meanUsefulConcurrency).sum()
             / usefulCount;

@@ -96,8 +96,8 @@ final class RouteLoad {
   double baselineNanos;
 
   /**
-   * The {@linkplain Totals#getTypicalNanos latency of its cache misses} without a queue, or 0 before
-   * the first period. It rises as slowly as the baseline.
+   * The {@linkplain Totals#getTypicalNanos latency of its cache misses} without a queue, or 0
+   * before the first period. It rises as slowly as the baseline.
    */
   double missBaselineNanos;
 
