@@ -39,6 +39,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One JVM of Surefire per 4 cores. -->
+    <forkCount>0.25C</forkCount>
     <grpc.version>1.85.1</grpc.version>
     <spring-boot.version>4.2.0</spring-boot.version>
   </properties>
@@ -216,8 +218,6 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <!-- One JVM per 4 cores. -->
-            <forkCount>0.25C</forkCount>
             <!-- By default each heap could grow to a quarter of the memory. The launcher explains the inlining. -->
             <argLine>-Xmx10g -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</argLine>
           </configuration>

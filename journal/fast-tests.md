@@ -41,3 +41,10 @@ The last was dropped. The guess was that no short test repays the optimizing com
 
 What remains is serial: Maven tests `controls`, `runtime`, `services`, `node` and `testbed` one after the other, which is 90 of the 92 s. The 60 s have not been shown on 32 cores. Compiling
 first and then testing all modules at once would remove that chain.
+
+## Every module at once
+
+The longest classes of the tier now take 14, 10 and 8 s, of 190 s on 3 cores, so tagging more of them as slow would gain little and test less. `.ci/fast` removes the chain instead. It compiles once, and then starts one Maven process for each module.
+Each process includes the module's dependencies in its reactor, since Maven 3.8 resolves them in no other way, but compiles nothing and selects only that module's classes.
+
+On 3 cores it took 161 s, where the plain command took 193 s, in one run each. Both ran the same number of tests in each module, 3,377 in all. Its user CPU was 358 s against 337.
