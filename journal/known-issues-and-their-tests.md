@@ -9,7 +9,7 @@
 | line | finding |
 |---|---|
 | A long export has its later queries shed | No longer true: `HiddenShedTest.exportThatOutlastsItsTimeoutIsCompleteOnAnIdleServer` passes. Deleted |
-| A slight overload starves a critical route | Its test passes, so the line looked obsolete. It still fails with 2 of 36 seeds, against 29 for the earlier gate. Kept, with one of those seeds |
+| A slight overload starves a critical route | Its test passes, so the line looked obsolete. It still fails with 2 of 36 seeds, against 29 for the earlier gate. One of those seeds became its test, and it was then fixed |
 | Separate pools share a limit | Its test passes too. With service times of 100 and 194 ms, the slow route gets 5 of 72 answers/s in three of three seeds. Kept |
 | A resumed gateway refuses after up to 180 ms | Worse than stated: 251 ms after a 3 s pause at 3,000 requests/s, and 346 ms after 5 s at 4,000 |
 | A stall beside a stale route | The old machine's stall does it in 36 of 36 simulations, and the follower's in none. The latter was seen only on real processes |
@@ -44,7 +44,7 @@
 | A start in an overload | `StartInOverloadTest` |
 | Healthy services | `HealthyServiceTest` |
 | Slowdowns, stalls and closed-loop clients | `LateDetectionTest`, `SharedThreadsTest` |
-| A slight overload; undeclared asynchronous work | `LongPollsTest` |
+| Undeclared asynchronous work | `LongPollsTest` |
 | Separate pools | `SeparatePoolsTest` |
 | A lowered `limit.max`, nested permits and fixed limits | `WorkerGateTest`, `TaskTreeTest`, `HiddenShedTest` |
 | gRPC loaders | `InterceptorsTest` |
