@@ -39,3 +39,6 @@ other keys failed, against none before. A fault of 15 s lasted for another 285 s
 **Fix.** The fork is cancelled at the load's deadline. None of those 2,257 reads fails now. `InterceptorsTest.hungLoadIsCancelledAtLoadTimeout` failed before.
 
 **Still open.** A key that always takes longer is never stored (`loadThatIsSlowerThanLoadTimeoutIsStored`, expected to fail). A bound on the late calls of each key was not tried.
+
+**Blocking loaders.** `CacheLoader.blocking` ran its loader outside that fork, so one hung key could take every thread of its executor. It now attaches the fork on the executor's thread.
+`hungBlockingLoadIsCancelledAtLoadTimeout` failed before. The cost is that the open issue above now applies to these loaders too.

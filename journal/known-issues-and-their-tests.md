@@ -47,7 +47,7 @@
 | Undeclared asynchronous work | `LongPollsTest` |
 | Separate pools | `SeparatePoolsTest` |
 | A lowered `limit.max`, nested permits and fixed limits | `WorkerGateTest`, `TaskTreeTest`, `HiddenShedTest` |
-| gRPC loaders | `InterceptorsTest` |
+| Slow gRPC loads | `InterceptorsTest` |
 | `invalidate`; a cache's sheds | `ClockSkewTest`, `MeasuredBacklogTest`, `HealthyLoadTest` |
 | A client's resend | `FailoverRequestFactoryTest` |
 | `OBSERVE_ONLY` | `ObserveOnlyTest`, `SharedThreadsTest` |

@@ -538,9 +538,6 @@ class InterceptorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A blocking loader runs outside the cancellable context of its load",
-      withExceptions = AssertionError.class)
   void hungBlockingLoadIsCancelledAtLoadTimeout() {
     CompletableFuture<String> load = new CompletableFuture<>();
     CacheLoader<String, String> loader = createCancellableLoader(load, new ArrayList<>());
@@ -555,7 +552,10 @@ class InterceptorsTest {
     var unused = cache.getAsync("a", RequestContext.DEFAULT);
 
     try {
-      assertThat(load.handle((value, failure) -> failure)).succeedsWithin(Duration.ofSeconds(2));
+      assertThat(load.handle((value, failure) -> String.valueOf(failure)))
+          .succeedsWithin(Duration.ofSeconds(5))
+          .asString()
+          .contains("DEADLINE_EXCEEDED");
     } finally {
       load.complete("value");
     }

@@ -4,8 +4,12 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +35,22 @@ public interface CacheLoader<K, V> {
 
   /**
    * Returns a loader that runs {@code loader} on {@code executor}, with the load's context as the
-   * current one. A load whose deadline expires in the executor's queue is not run.
+   * current one. That includes the context of a framework that has a {@link CancellationIsolator},
+   * so the loader's gRPC calls are cancelled at {@code loadTimeout}. A load whose deadline expires
+   * in the executor's queue is not run.
    */
   static <K, V> CacheLoader<K, V> blocking(Executor executor, Blocking<K, V> loader) {
     return (key, context) -> {
       QueuedLoad<V> value = new QueuedLoad<>();
+      List<Supplier<Scope>> frameworkContexts =
+          CancellationIsolator.INSTALLED.stream()
+              .map(CancellationIsolator::captureContext)
+              .toList();
       executor.execute(
           () -> {
+            Deque<Scope> scopes = new ArrayDeque<>();
             try (Scope unused = context.attach()) {
+              frameworkContexts.forEach(captured -> scopes.push(captured.get()));
               if (context.deadline().isExpired()) {
                 throw new ShedException(ShedReason.DEADLINE_EXPIRED);
               }
@@ -46,6 +58,8 @@ public interface CacheLoader<K, V> {
               value.complete(loader.load(key));
             } catch (Exception | Error failure) {
               value.completeExceptionally(failure);
+            } finally {
+              scopes.forEach(Scope::close);
             }
           });
       return value;
