@@ -104,9 +104,11 @@ after two layers of retries. Admitting nothing for 20 s left the store at 100%, 
 tier's queue again with a new 10 s timeout. A restart of the gateways and the booking tier, with a release in six steps, seemed
 to work, and 0.2.0 shipped that as `recovered`. But that run ended 26 s after the last step, less than one TTL. In 0.3.0 it returns to 100% goodput and
 collapses again at 122 s, about one TTL after the largest wave of fills. Seeds 2 to 4, run for 195 s, all end at 0% too. Nine smaller steps held
-in two of four seeds. The scenario keeps the six steps, and now expects the collapse.
+in two of four seeds. The scenario then kept the six steps, and expected the collapse.
 
 Shortly before 0.5.0, the six steps were at a tipping point. Simulated for 145 s and for 195 s, seeds 1 and 4 recovered, and seeds 2 and 3 collapsed.
+So the scenario exited 1, and no test ran it. It now lacks the sixth step, of 35%. Seeds 1 to 4 all reach 60% goodput, and collapse within 4 s of the last throttle's end.
+`RunbookTest` runs every variant.
 
 ## The evening release
 

@@ -26,7 +26,7 @@ variants:
   - name: "throttle, restart, release in steps"
     controls: "off"
     set:
-      # Goodput reaches about 80%, and collapses again in the last step.
+      # Goodput reaches about 60%, and collapses again when the last throttle ends.
       # A refused rider retries three times, so admitting 20% of attempts serves 59% of requests.
       actions:
         - {at: 45s, type: throttle, admit: 0, duration: 11s}
@@ -36,7 +36,6 @@ variants:
         - {at: 72s, type: throttle, admit: 0.07, duration: 8s}
         - {at: 80s, type: throttle, admit: 0.12, duration: 8s}
         - {at: 88s, type: throttle, admit: 0.2, duration: 8s}
-        - {at: 96s, type: throttle, admit: 0.35, duration: 8s}
   - name: switch the controls on
     controls: "off"
     set:
