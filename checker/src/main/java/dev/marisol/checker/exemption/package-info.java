@@ -3,9 +3,9 @@
  * three conditions, and these rules refine them.
  *
  * <p><b>The path.</b> Followers count only if the leader needs them for a quorum. Booking nodes
- * count only if faults explain the failure through every one, or through the key's home if that is
- * on the attempt's route. The promise is unknown if it depends on a route that no reply named, as
- * in records before 0.5.0. Keys have no home in a record of 0.1.0.
+ * count only if faults explain the failure through every one, or through one on the attempt's
+ * route. Without a recorded route, as in records before 0.5.0, the promise is unknown if they
+ * explain it through the key's home. Keys have no home in a record of 0.1.0.
  *
  * <p><b>Detection.</b> The attempt was sent between 1 s before the fault began and its detection,
  * which is 1 s after it began, with these exceptions:
