@@ -233,8 +233,12 @@ public final class EventLoopQueue {
     if (isDraining) {
       loop.executeAfterPoll(iterationTask);
     } else {
-      recentNanos = 0;
-      recentTaskCount = 0;
+      // Without earlier samples, one stall among the first few slices would pass for slow service.
+      // Under a quota, stalls are a part of the service. See journal/steal-time.md.
+      if (loop.getCpuShare() < 1) {
+        recentNanos = 0;
+        recentTaskCount = 0;
+      }
       nanosPerTask = 0;
       maxOtherLength = MAX_LENGTH;
       maxSlotCount = Long.MAX_VALUE;

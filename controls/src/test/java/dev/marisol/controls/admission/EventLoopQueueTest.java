@@ -106,6 +106,27 @@ class EventLoopQueueTest {
     assertThat(queue.isSaturated()).isFalse();
   }
 
+  /** See journal/steal-time.md. */
+  @Test
+  void servesInFullAlthoughASecondPauseInterruptsTheBacklogOfTheFirst() {
+    offerLoad(CAPACITY / 2, SECOND);
+    for (int count = 0; count < 3; count++) {
+      pauseLoop(100 * MILLISECOND);
+      offerLoad(CAPACITY / 2, SECOND);
+    }
+    pauseLoop(30 * MILLISECOND);
+    offerLoad(CAPACITY / 2, 8 * MILLISECOND);
+    pauseLoop(80 * MILLISECOND);
+    offerLoad(CAPACITY / 2, SECOND);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  private void pauseLoop(long durationNanos) {
+    nowNanos += durationNanos;
+    lagNanos = durationNanos;
+  }
+
   @Test
   void recoversFromASocketFullOfExpiredRequestsUnderMoreLoadThanItCanDecode() {
     nowNanos += 2 * SECOND;
