@@ -233,8 +233,8 @@ class ValidityTest extends RunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0"})
-  void opensRunWithoutLineChecksums(String release) throws IOException {
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+  void opensRunOfRelease(String release) throws IOException {
     RunResult result = RunChecker.checkRun(List.of(Path.of("src/test/resources/run-" + release)));
 
     assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);

@@ -105,7 +105,9 @@ public record EventLog(
       for (byte[] json = readVerifiedLine(file, lines, checksums);
           !Arrays.equals(json, endLine);
           json = readVerifiedLine(file, lines, checksums)) {
-        consumer.accept(validateEvent(EVENT_READER.readValue(json)));
+        try (JsonParser parser = EventLogFormat.MAPPER.createParser(json)) {
+          consumer.accept(parseEvent(parser));
+        }
       }
       if (!lines.lines().allMatch(String::isBlank)) {
         throw new HistoryFormatException(file + " is damaged: it has data after log_closed");
@@ -131,15 +133,17 @@ public record EventLog(
       parser.nextToken();
       parser.skipChildren();
       while (parser.nextToken() != null) {
-        Event event =
-            formatVersion < EventLogFormat.VERSION
-                ? EVENT_READER.readValue(
-                    EventLogFormat.upgradeEvent(
-                        EventLogFormat.MAPPER.readTree(parser), formatVersion))
-                : EVENT_READER.readValue(parser);
-        consumer.accept(validateEvent(event));
+        consumer.accept(parseEvent(parser));
       }
     }
+  }
+
+  private Event parseEvent(JsonParser parser) throws IOException {
+    return validateEvent(
+        formatVersion < EventLogFormat.VERSION
+            ? EVENT_READER.readValue(
+                EventLogFormat.upgradeEvent(EventLogFormat.MAPPER.readTree(parser), formatVersion))
+            : EVENT_READER.readValue(parser));
   }
 
   /**
