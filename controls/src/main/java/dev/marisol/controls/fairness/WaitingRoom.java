@@ -56,6 +56,9 @@ public final class WaitingRoom {
 
   private static final int TIMEOUT_SMOOTHING_COUNT = 16;
 
+  /** The time constant of {@link #getOwnShare}. With less, the servers' shares diverge. */
+  private static final double OWN_SHARE_SECONDS = 10;
+
   /** The arrival time in the ticket of an admitted client. */
   private static final long ADMITTED_MILLIS = 0;
 
@@ -89,6 +92,15 @@ public final class WaitingRoom {
   private double tokenCount;
   private long minAgeMillis;
   private int admissionCount;
+
+  /** The new clients of this period that another server had admitted. */
+  private int transferCount;
+
+  /** Whether the caller adds admission tickets to answers, so that clients move between servers. */
+  private boolean issuesAdmissionTickets;
+
+  private double recentAdmissions;
+  private double recentTransfers;
   private long refillNanos;
   private long periodStartNanos;
   private long agesStartNanos;
@@ -145,6 +157,8 @@ public final class WaitingRoom {
           return wait;
         }
         admissionCount++;
+      } else if (issuesAdmissionTickets) {
+        transferCount++;
       }
     }
     admittedClients.addCount(clientId, 1, nowNanos);
@@ -161,6 +175,7 @@ public final class WaitingRoom {
    * overload.
    */
   synchronized @Nullable String findAdmissionTicket(long clientId) {
+    issuesAdmissionTickets = true;
     return isOverloaded() && admittedClients.getCount(clientId, clock.nanoTime()) == 1
         ? signer.formatTicket(createAdmissionTicket(), clientId)
         : null;
@@ -304,14 +319,19 @@ public final class WaitingRoom {
     double seconds = toSeconds(nowNanos - periodStartNanos);
     periodStartNanos = nowNanos;
     ticketCounter.advanceTime(wallClock.millis());
-    criticalRate.endPeriod(seconds, admissionCount);
-    otherRate.endPeriod(seconds, admissionCount);
+    criticalRate.endPeriod(seconds, admissionCount + transferCount);
+    otherRate.endPeriod(seconds, admissionCount + transferCount);
+    double decay = isOverloaded() ? StrictMath.exp(-seconds / OWN_SHARE_SECONDS) : 0;
+    recentAdmissions = decay * recentAdmissions + admissionCount;
+    recentTransfers = decay * recentTransfers + transferCount;
+    transferCount = 0;
     admissionCount = 0;
     if (nowNanos - lastWaitNanos > CLOSING_NANOS) {
       criticalRate.forgetCapacity();
       otherRate.forgetCapacity();
     }
-    admissionRate = Math.min(criticalRate.getCurrentRate(), otherRate.getCurrentRate());
+    admissionRate =
+        Math.min(criticalRate.getCurrentRate(), otherRate.getCurrentRate()) * getOwnShare();
   }
 
   private boolean isOverloaded() {
@@ -332,7 +352,15 @@ public final class WaitingRoom {
   }
 
   private double getSteadyRate() {
-    return Math.min(criticalRate.getSteadyRate(), otherRate.getSteadyRate());
+    return Math.min(criticalRate.getSteadyRate(), otherRate.getSteadyRate()) * getOwnShare();
+  }
+
+  /**
+   * Returns the share of its new clients that this server has admitted itself. The rates count a
+   * client at every server that it reaches, as they must before an overload, when it has no ticket.
+   */
+  private double getOwnShare() {
+    return (recentAdmissions + 1) / (recentAdmissions + 1 + recentTransfers);
   }
 
   private AdmissionRate getRate(Priority priority) {

@@ -25,6 +25,7 @@ final class OnSaleModel {
   enum Routing {
     STICKY,
     RANDOM_UNTIL_ADMITTED,
+    /** As behind a balancer of proxies, whose answers carry admission tickets. */
     RANDOM
   }
 
@@ -88,6 +89,9 @@ final class OnSaleModel {
           latencySeconds,
           () -> {
             room.recordAnswer(priority, deadline);
+            String admissionTicket =
+                shape.routing == Routing.RANDOM ? room.findAdmissionTicket(id) : null;
+            ticket = admissionTicket == null ? ticket : admissionTicket;
             finishStep();
           });
     }

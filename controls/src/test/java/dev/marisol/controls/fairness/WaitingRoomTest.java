@@ -45,6 +45,18 @@ class WaitingRoomTest {
                     .isBetween(0.4, 2.0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 21", "9, 22"})
+  void admitsCrowdInOrderAtTheCapacityIfEachRequestReachesAnotherServer(int readCount, long seed) {
+    OnSaleModel model =
+        new OnSaleModel(new Shape(200, 3, readCount, 1, 0.5, Routing.RANDOM, NO_LIMIT), seed);
+
+    model.runUntil(SURGE_END_SECONDS + 10);
+
+    assertThat(model.getUtilization(SURGE_START_SECONDS + 2, SURGE_END_SECONDS)).isGreaterThan(0.9);
+    assertThat(model.getOrderErrorSeconds()).isLessThan(3);
+  }
+
   @Test
   void keepsAdmittingAfterLossAndRestartOfGateways() {
     assertUtilizationAfterChange(
