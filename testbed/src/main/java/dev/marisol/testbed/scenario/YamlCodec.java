@@ -52,25 +52,36 @@ final class YamlCodec {
   static Value parse(Reader reader, IntFunction<String> originOfLine) {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(MAX_CHARACTERS);
+    String text = readText(reader, originOfLine);
     try {
-      Node root = new Yaml(options).compose(new StringReader(readText(reader, originOfLine)));
+      Node root = new Yaml(options).compose(new StringReader(text));
       return root == null
           ? new Value.Absent(originOfLine.apply(1))
           : new YamlCodec(originOfLine).toValue(root, 0);
     } catch (MarkedYAMLException e) {
       String origin = originOfLine.apply(e.getProblemMark().getLine() + 1);
       throw new ScenarioException(
-          "%s: invalid YAML: %s%s\n%s"
+          "%s: invalid YAML: %s%s%s\n%s"
               .formatted(
                   origin,
                   e.getContext() == null ? "" : e.getContext() + ", ",
                   e.getProblem(),
+                  describeNoBreakSpace(text),
                   e.getProblemMark().get_snippet()),
           e);
     } catch (YAMLException e) {
 
       throw new ScenarioException(originOfLine.apply(1) + ": invalid YAML: " + e.getMessage(), e);
     }
+  }
+
+  /** Text from a web page or a chat can have one, which is invisible and fails a later line. */
+  private static String describeNoBreakSpace(String text) {
+    int index = text.indexOf('\u00a0');
+    return index < 0
+        ? ""
+        : "; line %d has a no-break space (U+00A0), which YAML does not take for a space"
+            .formatted(text.substring(0, index + 1).lines().count());
   }
 
   private static String readText(Reader reader, IntFunction<String> originOfLine) {

@@ -77,6 +77,12 @@ class ProxyConfigurationTest {
   }
 
   @Test
+  void syntaxErrorNamesANoBreakSpace() {
+    assertThatThrownBy(() -> readSettings(REQUIRED_KEYS + "timeout:\u00a02s\nmode: off", Map.of()))
+        .hasMessageContaining("line 3 has a no-break space");
+  }
+
+  @Test
   void optionOverridesTheFileWhosePathsAreRelativeToIt() throws IOException {
     Path caFile = Files.createFile(directory.resolve("ca.pem"));
 
