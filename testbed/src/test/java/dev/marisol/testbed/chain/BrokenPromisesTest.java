@@ -623,6 +623,28 @@ class BrokenPromisesTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A full queue tolerates only admission.slowdown_tolerance, by default 7",
+      withExceptions = AssertionError.class)
+  void steepSlowdownDuringARefillCausesNoLateFailure() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 3, cache_nodes: 3, store_shards: 2}
+        inventory: {trains: 1400, days: 120}
+        workload: {rate: 1500, booking_share: 0.02}
+        cache: {ttl: 10s}
+        store: {capacity: 2000}
+        faults:
+          - {at: 3s, type: flush, target: [cache, booking, gateway]}
+          - {at: 3s, type: surge, factor: 2.67, duration: 8s}
+          - {at: 7s, type: slowdown, target: store, factor: 15, duration: 3s}
+        """);
+  }
+
   private void assertPromiseHolds(Promise promise, String yaml) throws Exception {
     assertPromiseHolds(promise, "on", yaml);
   }
