@@ -33,7 +33,7 @@
 | Eviction by frequency | `SteadyStartTest` |
 | The heap of a simulation | `SimulationMemoryIT` |
 | Small forms | `MachineSizingTest` |
-| `shed_latency` under CPU limits, packet faults, slow links, queues, heavy tails and after a pause; `amplification` after a backlog | `BrokenPromisesTest`, `RandomIncidentsTest` |
+| `shed_latency` under CPU limits, packet faults, slow links, queues, heavy tails, steep slowdowns and after a pause; `amplification` after a backlog | `BrokenPromisesTest`, `RandomIncidentsTest` |
 | Refusals that are a few milliseconds late | The callers of `KnownCpuFailure` |
 | Connections without a reply | `ConnectionAdmissionTest`, `ConnectionAdmissionTimingTest`, `ConnectionReserveTest` |
 | A gateway that is out of CPU | `ConnectionLimitsTest`, `CpuShortageTest` |
