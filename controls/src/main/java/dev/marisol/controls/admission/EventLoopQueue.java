@@ -210,6 +210,7 @@ public final class EventLoopQueue {
   private boolean isPaced() {
     long nowNanos = loop.readClock();
     return loop.isThrottled()
+        && loop.getCpuShare() < 1
         && nowNanos - overloadEndNanos < 0
         && nowNanos - manySocketsEndNanos >= 0;
   }

@@ -64,6 +64,11 @@ final class CpuBudget {
   /** The share that applies to the last iteration, and whether no sleep may follow that. */
   private double fillCores = 1;
 
+  private boolean wasExplained;
+
+  /** Set by two stalls in a row that a quota explains, and cleared by two that it does not. */
+  private boolean isConfirmed;
+
   private boolean isExempt;
   private long learnedNanos;
   private double balanceNanos;
@@ -150,10 +155,17 @@ final class CpuBudget {
     stallCount = isRepeated ? Math.min(stallCount + 1, MIN_STALL_COUNT) : 1;
     double intervalNanos = (double) (nowNanos - stallEndNanos);
     double usedCores = (double) (updatedCpuNanos - stallCpuNanos) / intervalNanos;
+    double stalledShare = (double) (delayNanos - iterationCpuNanos) / intervalNanos;
+    boolean isNearQuota = quotaCores < 1 && usedCores > NEAR_QUOTA_SHARE * quotaCores;
+    boolean isExplained = isNearQuota || stalledShare > OVERLOADED_STALLED_SHARE;
+    if (isRepeated && isExplained == wasExplained) {
+      isConfirmed = isExplained;
+    } else if (learnedCores == 1) {
+      isConfirmed = false;
+    }
+    wasExplained = isExplained;
     if (trial.hasFailed(nowNanos) || (isRepeated && learnedCores < 1)) {
-      double stalledShare = (double) (delayNanos - iterationCpuNanos) / intervalNanos;
-      boolean isNearQuota = quotaCores < 1 && usedCores > NEAR_QUOTA_SHARE * quotaCores;
-      trial.recordStall(nowNanos, isNearQuota || stalledShare > OVERLOADED_STALLED_SHARE);
+      trial.recordStall(nowNanos, isExplained);
     } else if (!isRepeated) {
       trial.restart();
     }
@@ -182,9 +194,12 @@ final class CpuBudget {
     }
   }
 
-  /** Returns the share in cores, which is 1 without a limit. */
+  /**
+   * Returns the share in cores, which is 1 without a limit. An unconfirmed share may be far less
+   * than the loop can get, so it only paces the loop, and no request is refused for it.
+   */
   double getCores() {
-    return cores;
+    return isConfirmed ? cores : quotaCores;
   }
 
   /** Returns whether the loop has lately stalled repeatedly, or slept to avoid that. */

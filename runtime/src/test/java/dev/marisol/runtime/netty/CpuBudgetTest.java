@@ -128,6 +128,17 @@ class CpuBudgetTest {
     assertThat(pacer.getCpuShare()).isLessThan(0.05);
   }
 
+  @ParameterizedTest
+  @CsvSource({"25, 200, false", "100, 10, true"})
+  void reportsALearnedShareOnlyIfStallsTakeMostOfTheTime(
+      long stallMillis, long gapMillis, boolean expected) {
+    pacer.setPacing(true, 0);
+    runWithPauses(5, stallMillis, gapMillis);
+
+    assertThat(pacer.isThrottled()).isTrue();
+    assertThat(pacer.getCpuShare() < 1).isEqualTo(expected);
+  }
+
   @Test
   void garbageCollectionsAreNoStalls() {
     pacer.setPacing(true, 0);
