@@ -94,3 +94,13 @@ and in the last run the nodes too. These are all the runs.
 - **The verdict came 22 to 36 s after the load,** also at 3.3 million requests/s.
 - **Twice the load hosts did not help,** since the generator count followed the rate alone. Each of 34 generators needed over half a core, and the hosts were 70% idle. Each load host now gets up to four, until a generator has only 25,000 requests/s.
 - **Every loss with controls on began at a gateway or generator on a host with steal time.** So the gateway's [rule for stalls](steal-time.md) is the next change, and the runs are repeated after it.
+
+## The fourth cluster: questions
+
+The gateway's rule for stalls and the generator count have changed, and only simulations and stop signals have tested the former. With the release's code, 482ba6aa:
+
+1. Do controls on keep every promise at 1.65 million requests/s, on hosts with real steal time?
+2. What does a zone's loss cost in a valid run, with cooperative riders and without?
+3. What do 228 nodes and 3.3 million requests/s lose?
+
+The first two need 12 hosts with nodes, and 16 with generators so that each has under 26,000 requests/s. The third needs 8 more.
