@@ -58,5 +58,6 @@ The tester also followed the README, the tutorial and the proxy page on 3 cores,
 
 - `validate` prints `Reduced to scale 0.05`, and then predicts for scale 0.2.
 - The documented command for the archive ran every test, and the archive lacks `examples/ticket-shop`, which the proxy page runs.
+- `examples/ticket-shop/run` exited 3 in both runs on 3 cores, because its collapse with controls off ran out of CPU.
 - No page gave the cost of a search: 12 incidents took 173 s.
 - Under `wrk`, a proxy in `observe-only` counted no sheds, although `enforce` then shed 2,697 and 3,343 requests in 6 s. Under an open-loop overload, both modes counted about 200 a second.
