@@ -99,6 +99,9 @@ Its shards serve 43 queries/s each. A tenfold slowdown of such shards broke `she
 
 So `shed_latency` fails with controls on, and the command exits 1. A simulated third of the chain loses nothing. The cause was not traced. My guess is that the probes of 373 silent nodes use up the remaining cores; a `flush` would need none.
 
+An eighth of that chain on four cores, which it keeps as busy, had no late failure in one run on real processes. It does not support the guess. The nodes took 2.8 cores before the fault and 2.8 to 3.2 during it.
+The peak of 3.6 came in the second after the partition ended, when the cache nodes went from 0.4 to 1.0 cores, and the p99 latency was 225 ms. So their reconnection is the next suspect. On three cores that chain was still preloading 200 s after the start.
+
 ### What faults cost
 
 Simulated, 24/24/12/4 shards at 11,250 requests/s, controls on, seed 1. Faults last 5 to 8 s. Lost requests:
