@@ -13,6 +13,7 @@
 | Separate pools share a limit | Its test passes too. With service times of 100 and 194 ms, the slow route gets 5 of 72 answers/s in three of three seeds. Kept |
 | A resumed gateway refuses after up to 180 ms | Worse than stated: 251 ms after a 3 s pause at 3,000 requests/s, and 346 ms after 5 s at 4,000 |
 | A stall beside a stale route | The old machine's stall does it in 36 of 36 simulations, and the follower's in none. The latter was seen only on real processes |
+| Refusals of 53 and 54 ms in `two-overloaded-tiers` and `short-timeout` | No longer true. `IncidentsTest` now requires both to pass with CPU costs |
 | One in 400 healthy services is limited | 3 of 700 new seeds. With the 8 of 2,400 before, about one in 300 |
 
 ## Tests by issue
@@ -34,7 +35,7 @@
 | The heap of a simulation | `SimulationMemoryIT` |
 | Small forms | `MachineSizingTest` |
 | `shed_latency` under CPU limits, packet faults, slow links, queues, heavy tails, steep slowdowns and after a pause; `amplification` after a backlog | `BrokenPromisesTest`, `RandomIncidentsTest` |
-| Refusals that are a few milliseconds late | The callers of `KnownCpuFailure` |
+| A gateway that resumes during a partition | `OutagePatternsTest`, through `KnownCpuFailure` |
 | Connections without a reply | `ConnectionAdmissionTest`, `ConnectionAdmissionTimingTest`, `ConnectionReserveTest` |
 | A gateway that is out of CPU | `ConnectionLimitsTest`, `CpuShortageTest` |
 | Bots | `ClientControlsTest` |
@@ -61,4 +62,5 @@
 | Steal time; a busy host; an h2c client that resends at once | They depend on the host's scheduler, or on real sockets under a CPU quota |
 | A simulation that recovers near a CPU limit | The one recorded case is of nodes that have since been replaced |
 | A host lost just after an admission; the pause of `up`'s load | They need several real runners, and the first a loss between a commit and the next report |
+| A slow check of hundreds of faults | It would be a limit on wall time, and take minutes |
 | `amplification` in transit, or under five requests/s | Two simulations at 2 and 4 bookings/s with a failing store kept the bound. A batch in transit was not tried |

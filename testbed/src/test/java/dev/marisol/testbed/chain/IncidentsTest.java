@@ -53,15 +53,13 @@ class IncidentsTest {
         SimulationHooks.NONE);
   }
 
-  /** With CPU costs, one refusal of each takes 53 to 54 ms. */
   @ParameterizedTest
   @CsvSource({"incidents/two-overloaded-tiers, 72000, 5", "incidents/short-timeout, 23500, 1000"})
   void losesAtMostItsScaledLimitsWithRefusalsNearTheBound(
       String name, double maxLostRequests, double maxLostBookings) throws Exception {
     String yaml = readScenario(name) + "scale: " + SCALE;
-    KnownCpuFailure.runCheck(
-        hooks ->
-            assertLossLimits(name, yaml, SCALE * maxLostRequests, SCALE * maxLostBookings, hooks));
+    assertLossLimits(
+        name, yaml, SCALE * maxLostRequests, SCALE * maxLostBookings, SimulationHooks.NONE);
   }
 
   /** The fault comes sooner and the run ends sooner, to save time. */
