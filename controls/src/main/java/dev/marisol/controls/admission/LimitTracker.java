@@ -148,6 +148,10 @@ final class LimitTracker {
             && computeCostRatio(routes, /* includesCheapRoutes= */ true) > TOLERANCE * headroom;
     if (isRoundDiscarded) {
       isRoundDiscarded = false;
+    } else if (wasSaturated && isMostlyPaused(routes)) {
+      limit = MAX_HEADROOM * limit + 1;
+      peakLimit = 0;
+      isMeasuring = false;
     } else if (wasSaturated && (isMeasuring || hasFallen)) {
       hasSeenQueue = true;
       continueMeasurement(routes, costRatio);
@@ -158,6 +162,18 @@ final class LimitTracker {
     isSettling = isMeasuring || TOLERANCE * limit < previousLimit;
     startRound(routes, nowNanos);
     return true;
+  }
+
+  /**
+   * Returns whether short pauses make up most of the round's cost, which then shows no queue in the
+   * service. A proxy's own lag is such a pause, and grows with the concurrency as a queue does.
+   */
+  private static boolean isMostlyPaused(List<RouteLoad> routes) {
+    double excessNanos = 0;
+    for (RouteLoad route : routes) {
+      excessNanos += 2 * route.round.ignoredPauseNanos - route.round.activeNanos;
+    }
+    return excessNanos > 0;
   }
 
   private void adjustLimit(List<RouteLoad> routes, double costRatio, double headroom) {

@@ -44,6 +44,9 @@ final class Sample {
   /** The active time as of the estimator's last update, or of the request's end. */
   long activeNanos;
 
+  /** The part of {@link #activeNanos} that was spent in pauses too short to be left out. */
+  long ignoredPauseNanos;
+
   /** Whether the request occupies a slot of the adaptive limit. */
   boolean isCounted;
 
@@ -93,6 +96,7 @@ final class Sample {
     synchronized (this) {
       long totalNanos = pausedNanos + (pauseCount > 0 ? nowNanos - pauseStartNanos : 0);
       boolean isLong = totalNanos >= MIN_PAUSE_NANOS;
+      ignoredPauseNanos = isLong ? 0 : totalNanos;
       activeNanos = Math.max(activeNanos, nowNanos - startNanos - (isLong ? totalNanos : 0));
       return isLong && pauseCount > 0;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 /** The sums over a set of requests. One that still runs counts with its age. Not thread-safe. */
 final class Totals {
   double activeNanos;
+  double ignoredPauseNanos;
   double squareSum;
   int count;
   int successCount;
@@ -17,6 +18,7 @@ final class Totals {
 
   void addSample(Sample sample) {
     activeNanos += sample.activeNanos;
+    ignoredPauseNanos += sample.ignoredPauseNanos;
     squareSum += (double) sample.activeNanos * sample.activeNanos;
     count++;
     successCount += sample.isUseful() ? 1 : 0;
@@ -41,6 +43,7 @@ final class Totals {
 
   void clear() {
     activeNanos = 0;
+    ignoredPauseNanos = 0;
     squareSum = 0;
     count = 0;
     successCount = 0;
