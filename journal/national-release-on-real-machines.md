@@ -52,12 +52,12 @@ These had more steal time: 1.3 cores a host on average, and over 3 on three host
 - **Gateways still shed on the worst hosts,** but 2% and 13% of their requests at 3.1 and 3.2 cores of steal time, against 21% to 25% at 2.8. They are 60% to 67% busy there.
 - **The verdict came 28 s after the load,** but 78 s in the last run, where one host checked millions of late failures.
 
-## Answers so far
+## Answers after two clusters
 
 Controls on carry the load and recover, and packets are far below the target. No pair of runs has both verdicts valid, `shed_latency` has never held, and the zone's loss has not been measured apart from the steal time.
 The scenario's store is now 68% busy, the only load at which controls off were healthy until the fault.
 
-Ideas that are left:
+Ideas that were left then:
 
 - Give the generators twice the hosts. A run whose generator lags now names its host's steal time.
 - A leader whose host stalls keeps its role. Its timed stage loses capacity, which its followers cannot see.
@@ -104,3 +104,33 @@ The gateway's rule for stalls and the generator count have changed, and only sim
 3. What do 228 nodes and 3.3 million requests/s lose?
 
 The first two need 12 hosts with nodes, and 16 with generators so that each has under 26,000 requests/s. The third needs 8 more.
+
+## The fourth cluster: runs
+
+All are of 482ba6aa. These machines had more steal time than the third cluster's. After the first pair I gave the load to the quietest hosts, and the last four runs use the quietest 24 of 36. These are all the runs.
+Cores are those of whole hosts, with generators, kernels and tunnels.
+
+| nodes; hosts with nodes + load | rate | incident | controls | verdict | lost requests (bookings) | busy cores | steal time a host: mean, worst | packets per request |
+|---|--:|---|---|---|--:|--:|--:|--:|
+| 72; 12 + 16 | 1.65 million | A third of the caches restart | off | `invalid`: a generator 561 ms late in the collapse | 79.8 million of 113 | | | |
+| The same | | | on | `recovered`; `shed_latency` fails | 8,310 (0) of 158 million | 57 | 1.8, 5.2 | 0.12 |
+| 228; 24 + 12 | 1.65 million | Four caches restart | on | `invalid`: 982 ms late | 264,543 (574) of 110 million | 90 | 2.0, 5.0 | 0.17 |
+| 144; 24 + 12 | 3.3 million | Four caches restart | on | `invalid`: 329 ms late | 248,493 (145) of 223 million | 105 | 1.8, 4.8 | 0.08 |
+| 72; 12 + 12 | 1.65 million | A zone is cut off for 60 s | on | `recovered`; `shed_latency` fails | 187,657 (2) | 59 | 0.9, 1.7 | 0.11 |
+| The same | | A third of the caches restart | off | `invalid`: 672 ms late in the collapse | 80.0 million of 114 | | | |
+| The same | | | on | `invalid`: 285 ms late | 8,188 (68) of 158 million | 57 | 1.4, 3.7 | 0.11 |
+| The same | | A zone is cut off, and riders are uncooperative | on | `recovered`; `shed_latency` fails | 22,398,233 (12,572) | 58 | 1.3, 2.9 | 0.10 |
+
+The hit ratio before the fault was 91% to 94.6%, and the store 69% to 91% busy; the model has 94.7% and 68%. The safety promises held in every run. The verdict of controls on came 18 to 35 s after the load.
+
+- **The rule for stalls works on real steal time.** Controls on lost about 8,000 requests twice, against 259,905 on the third cluster's quieter machines. These are different machines, so it is no controlled comparison.
+- **The zone cost 0.19% of that minute's requests,** against a target of 0.1%, and 2 of 158,000 bookings. 35,000 were lost in the first 7 s. Two later bursts, of 44,000 and 67,000, were sheds of gateways, and the report names one that was out of CPU.
+- **Uncooperative riders lost 23% of that minute's planned requests.** 14 million were refused as unavailable and 8 million shed. These riders do not hedge, and change their gateway only after a timeout or a connection error, but a gateway that is cut off from the rest of the chain still refuses.
+- **More generators did not make the runs valid.** Each of the five invalid runs had one host that lost 55% to 81% of its CPU at that moment. The checker's limit for a late generator is unchanged.
+- **`shed_latency` never held.** A host that stops for 50 to 200 ms makes every refusal behind it late, and every run had refusals.
+
+I stopped there. A further run could only have waited for a quiet minute, and the release's code has no pair with both verdicts valid on these machines. What is left:
+
+- Hosts with dedicated cores, which no cluster had.
+- With controls on, the hit ratio starts 1 to 3 points low on hosts with steal time, and the store's demand then stays high for 15 s or more. Controls off start at the model's value. The cause was not traced; late feed relays are my guess.
+- A leader whose host stalls still keeps its role.
