@@ -49,12 +49,27 @@ A clean stop needed its own protocol ([a fixed wait had no effect](outside-check
 That deleted the mark event, the command that asked for it, and the protocol of the stop. The file is opened for each write, so deleting it does not end the marks silently.
 `up` deletes the files once the JSON file has their marks, so that afterwards they hold only what this start has observed. A power loss of the leader's host still loses the last 0.2 to 0.5 s.
 
+The sync was later tried, by opening the file with `DSYNC`. In three alternating runs of 2,000 sequential bookings on three replicas, the median rose from 2.17, 1.94 and 2.40 ms to 2.72, 3.13 and 2.66 ms,
+and the write blocks the replication loop for as long as the disk takes. It was left out. It helps only if a power loss is followed by putting back, for a majority, a copy from the last half second before it.
+Syncing a mark beside the log's own sync would cost no time, but that mark would include bookings that may never commit, and so refuse a healthy shard.
+
 ## A host with the marks of a copy
 
 A host whose directory had run by itself kept its higher marks after its data was moved away. Its replica caught up, and when it was elected it neither served nor gave up its role.
 Now a replica that lacks its mark refuses to be measured, which also keeps `failover` from choosing it, and a refused leader transfers to a follower that answers.
 Handing over blindly was rejected: if all directories are old, the terms would rise without end, and after 256 of them the shard's id is gone.
-After 2 s beside a serving leader, the replica reports the mismatch. Until the operator acts, a host that starts still adopts those marks.
+After 2 s beside a serving leader, the replica reports the mismatch.
+
+A host that started still adopted those marks, so a rolling restart would have left no replica that may lead.
+
+| option | result |
+|---|---|
+| Adopt a reported mark in place of a stored one, whenever there is one | Rejected on paper. A host that was cut off reports an old mark, and old directories would then be served |
+| The starting host ignores stored marks of shards with a leader | Rejected on paper. It may hear only the host with the wrong marks |
+| **Once a shard has had a leader, a host shares only what running replicas have reported** | Chosen. By then a stored mark can no longer keep wrong directories from serving |
+
+The first version failed its test. It used only the reports of the host's own replicas, and the replica under a wrong mark makes none. A host without any report for a shard still shares the stored mark, which shows that it is of another chain.
+When the whole chain starts, a higher mark may be the right one, so it is still adopted, and the shard waits for the operator.
 
 The checks for missing files remain, since a directory of an earlier release has no marks until its first start,
 and they refuse before anything is written.
