@@ -74,7 +74,7 @@ The marks' lag after a power loss [stays](high-water-marks.md#marks-that-are-exa
 **`succession` lost more than 0.1%:** 0.23%, 0.24% and 0.55%, the last two beside a second chain on the same cores, and 0.18% in the repeat. Its client kept sending to the gateways of the hosts that were cut off, and did not hedge.
 That is the likely cause, since plain deaths lost nothing, but it was not traced.
 
-**408 reads were over 2 s stale on receipt,** in runs that delayed or paused gateways. Each had a true `age_ms` that exceeded the bound together with its round trip, so a client that follows the rider API rejects it.
+**408 reads were over 2 s stale on receipt,** all in `caches` and `cells`, which delay links and pause gateways. Each had a true `age_ms` that exceeded the bound together with its round trip, so a client that follows the rider API rejects it.
 
 **Two runs logged a `RejectedExecutionException: event executor terminated`,** three lines in all, with no effect on any reply. Both killed whole hosts while the cores were overloaded. Their logs were not kept, and no later run repeated it.
 
