@@ -1,6 +1,6 @@
 # yaml-language-server: $schema=scenario.schema.json
 description: A national on-sale of 1.65 million requests/s on four cells; one cache node of each is down for 5 s.
-# For 12 hosts with nodes, in three zones, and 6 with load generators, all of 8 cores.
+# For 12 hosts with nodes, in three zones, and 12 with load generators, all of 8 cores.
 scale: 36.67
 topology: {gateways: 24, booking_nodes: 24, cache_nodes: 12, store_shards: 4}
 workload: {riders: 272700, booking_share: 0.0016}   # the share applies only without populations
