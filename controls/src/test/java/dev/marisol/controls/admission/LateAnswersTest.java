@@ -10,9 +10,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The proxy reports a late answer whose client still waits as a possible long poll. A backlog has
@@ -53,6 +55,21 @@ class LateAnswersTest {
     offerRequests(load * CAPACITY, 20);
 
     assertThat(timelyCount / 20.0).isGreaterThan(0.9 * Math.min(1, load) * CAPACITY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A route that has never met its timeout is one of polls after four late answers",
+      withExceptions = AssertionError.class)
+  void backlogFromBeforeTheStartIsNotTakenForLongPolls() {
+    random.setSeed(1);
+    clientTimeoutNanos = 10 * SECOND;
+    pauseWorkers(2);
+    offerRequests(3 * CAPACITY, 15);
+
+    offerRequests(3 * CAPACITY, 20);
+
+    assertThat(timelyCount / 20.0).isGreaterThan(0.9 * CAPACITY);
   }
 
   /** No poll overtakes another, so only those that outlast a drain tell them from a backlog. */

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingRoomTest {
   private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
@@ -132,6 +133,22 @@ class WaitingRoomTest {
 
     assertThat(otherRoom.findWait(1, ticket, Priority.NORMAL, false)).isNotNull();
     assertThat(otherRoom.findWait(1, admissionTicket, Priority.NORMAL, false)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A room keeps the estimate of a ticket from before its start",
+      withExceptions = AssertionError.class)
+  void idleRoomAdmitsTicketFromBeforeItsStart() {
+    long nowMillis = Instant.ofEpochSecond(1000).plusNanos(clock.nanoTime()).toEpochMilli();
+    String ticket =
+        new TicketSigner(new byte[WaitingRoom.MIN_KEY_BYTES])
+            .formatTicket(new Ticket(nowMillis - 1000, nowMillis + 120_000, true), 1);
+    WaitingRoom room = createRoom();
+
+    clock.advance(Duration.ofSeconds(30));
+
+    assertThat(room.findWait(1, ticket, Priority.NORMAL, false)).isNull();
   }
 
   @Test
