@@ -50,10 +50,11 @@ The shipped scenario, run once as four variants, ranked them the same way: 0, 35
 
 ## An expired token that shows as a redirect
 
-A service that answers an expired session with a redirect to its login page was `collapsed`. Now a redirect counts as a rejection of the credentials, as a 401 does, unless that kind of request also got redirects before the trigger.
-The run is then `invalid`, and says why. The rule covers a redirect that is a failure, and one that is followed to a page without the expected body. Three new cases of `ExternalServiceTest` failed before.
+A service that answers an expired session with a redirect to its login page was `collapsed`. Commit 0157f3d5 counted a redirect as a rejection of the credentials, as a 401 does, unless that kind of request also got redirects before the trigger.
+The run was then `invalid`, and said why.
 
-**Cost.** A service that stays overloaded and redirects to an apology page is `invalid` too. The record has no `Location`, so the two look the same. Neither passes.
+**It was reverted.** A service that stays broken and redirects to an apology page became `invalid` too, with the advice to use a longer token, although it sent none. `OwnServiceIT` has that case, and failed.
+The record has no `Location`, so the two look the same, and the rule was a guess that replaced one wrong verdict by another. The scenario would have to name its login page.
 
 **Not built.** Logging in again after a redirect: the page that it names is rarely the path of `service.login`, and repeating a POST whose redirect meant success could order twice.
 So the token is still not renewed, and a login page with the expected status counts as an answer unless `expect` tests the body.

@@ -115,10 +115,6 @@ class ExternalServiceTest {
     "401, 100, 0, INVALID",
     "403, 100, 40, INVALID",
     "401, 100, 60, COLLAPSED",
-    "302, 100, 0, INVALID",
-    "307, 100, 40, INVALID",
-    "302, 100, 60, COLLAPSED",
-    "304, 100, 0, COLLAPSED",
     "404, 100, 0, COLLAPSED",
     "403, 2, 0, RECOVERED"
   })
@@ -145,32 +141,6 @@ class ExternalServiceTest {
         .allMatch(
             reason ->
                 reason.contains("credentials of 'fare'") && reason.contains("status " + status));
-  }
-
-  /**
-   * From 15 s on, each redirect is followed to a page without the expected body. The journeys of a
-   * kind that {@code alwaysRedirects} also follow one before the trigger.
-   */
-  @ParameterizedTest
-  @CsvSource({"false, INVALID", "true, COLLAPSED"})
-  @SuppressWarnings("try") // Closing the log records the history's checksum.
-  void followedRedirectThatBeginsAfterTheTriggerIsNoCollapse(
-      boolean alwaysRedirects, Verdict expected) throws IOException {
-    try (EventLogWriter unused = openLog(List.of(new RequestKind("fare", false)));
-        RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
-      for (int id = 0; id < REQUEST_COUNT; id++) {
-        boolean isExpired = getArrivalNanos(id) >= 15 * SECOND;
-        boolean isRedirect = id % 5 < 2 && (isExpired || alwaysRedirects);
-        boolean fails = isExpired && !isRedirect;
-        history.writeServiceAttempt(
-            createAttempt(id, fails ? Outcome.SERVER_ERROR : Outcome.AVAILABILITY),
-            0,
-            new ServiceResponse(isRedirect ? 302 : 200, fails));
-      }
-      history.writeEnd(REQUEST_COUNT);
-    }
-
-    assertThat(RunChecker.checkRun(List.of(directory)).verdict()).isEqualTo(expected);
   }
 
   /**

@@ -23,14 +23,6 @@ public record ServiceResponse(int statusCode, boolean hasWrongBody) {
         || statusCode == HttpURLConnection.HTTP_PROXY_AUTH;
   }
 
-  /** Returns whether {@code statusCode} is one that a browser follows to another URL. */
-  public static boolean isRedirect(int statusCode) {
-    return switch (statusCode) {
-      case 301, 302, 303, 307, 308 -> true;
-      default -> false;
-    };
-  }
-
   /** Returns a label such as {@code 401}, {@code 200_wrong_body} or {@code timed_out}. */
   public String getLabel(Outcome outcome) {
     return equals(NONE)

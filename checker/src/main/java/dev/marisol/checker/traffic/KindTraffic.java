@@ -13,24 +13,16 @@ import java.util.TreeMap;
  * @param statuses the number of attempts by {@link ServiceResponse#getLabel label}
  * @param lostByStatus the lost requests by the label of their last attempt
  * @param unauthorized the lost requests whose last attempt had its credentials rejected
- * @param redirected the requests whose last attempt got a redirect, followed or not
  */
 public record KindTraffic(
     RequestKind kind,
     Traffic traffic,
     Map<String, Long> statuses,
     Map<String, Long> lostByStatus,
-    BinnedCounter unauthorized,
-    BinnedCounter redirected) {
+    BinnedCounter unauthorized) {
 
   public KindTraffic(RequestKind kind) {
-    this(
-        kind,
-        new Traffic(),
-        new TreeMap<>(),
-        new TreeMap<>(),
-        new BinnedCounter(),
-        new BinnedCounter());
+    this(kind, new Traffic(), new TreeMap<>(), new TreeMap<>(), new BinnedCounter());
   }
 
   public void addAttempt(String label) {
@@ -49,15 +41,11 @@ public record KindTraffic(
     if (!deciding.outcome().isAnswer() && last.rejectsCredentials()) {
       unauthorized.increment(deciding.arrivalNanos());
     }
-    if (ServiceResponse.isRedirect(last.statusCode())) {
-      redirected.increment(deciding.arrivalNanos());
-    }
   }
 
   public void mergeSummary(SummaryMerger merger) {
     traffic.mergeSummary(merger);
     unauthorized.mergeSummary(merger);
-    redirected.mergeSummary(merger);
     merger.addCounts(statuses);
     merger.addCounts(lostByStatus);
   }

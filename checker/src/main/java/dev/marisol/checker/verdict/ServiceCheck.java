@@ -39,8 +39,7 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
 
   /**
    * Returns a clause for each kind that did not recover mostly because its credentials were
-   * rejected. Such a run shows nothing about the service's recovery. A redirect counts as a
-   * rejection, as one to a login page is, unless the kind also got redirects before the trigger.
+   * rejected. Such a run shows nothing about the service's recovery.
    */
   public List<String> findRejectedCredentials(RecoveryCheck recovery) {
     List<String> problems = new ArrayList<>();
@@ -48,21 +47,14 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
     for (KindTraffic kind : kinds) {
       long lostCount = kind.traffic().getRequests().countLost(period);
       long rejectedCount = kind.unauthorized().sumInterval(period);
-      long redirectedCount =
-          kind.redirected().sumInterval(events.getPreTriggerPeriod()) > 0
-              ? 0
-              : kind.redirected().sumInterval(period);
-      if (2 * (rejectedCount + redirectedCount) > lostCount
+      if (2 * rejectedCount > lostCount
           && recovery.getVerdict(kind.traffic()) != Verdict.RECOVERED) {
         problems.add(
             String.format(
                 Locale.ROOT,
-                "the service %s the credentials of '%s' in %,d requests after the recovery window, when it lost %,d (lost in the whole run: %s); use a token that outlasts the run",
-                redirectedCount > rejectedCount
-                    ? "began to redirect, as to a login page, and so may have rejected"
-                    : "rejected",
+                "the service rejected the credentials of '%s' in %,d of the %,d requests that it lost after the recovery window (lost in the whole run: %s); use a token that outlasts the run",
                 kind.kind().name(),
-                rejectedCount + redirectedCount,
+                rejectedCount,
                 lostCount,
                 ServiceResponse.describeCounts(kind.lostByStatus())));
       }

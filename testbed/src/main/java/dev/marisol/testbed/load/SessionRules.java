@@ -2,12 +2,12 @@ package dev.marisol.testbed.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.marisol.checker.history.ServiceResponse;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,6 +23,7 @@ record SessionRules(List<URI> origins, int redirectCount, boolean mayLogIn) {
   static final SessionRules NONE = new SessionRules(List.of(), 0, false);
 
   private static final int MAX_REDIRECT_COUNT = 10;
+  private static final Set<Integer> REDIRECT_STATUS_CODES = Set.of(301, 302, 303, 307, 308);
 
   private static final Pattern ILLEGAL_CHARACTERS = Pattern.compile("[[^!-~]\"<>\\\\^`{|}]+");
 
@@ -37,7 +38,7 @@ record SessionRules(List<URI> origins, int redirectCount, boolean mayLogIn) {
    * @param requestUrl the URL that was requested, with the authority of its {@code Host} header
    */
   Optional<String> findRedirectTarget(int statusCode, String requestUrl, List<String> locations) {
-    if (!ServiceResponse.isRedirect(statusCode)
+    if (!REDIRECT_STATUS_CODES.contains(statusCode)
         || redirectCount == MAX_REDIRECT_COUNT
         || locations.isEmpty()) {
       return Optional.empty();
