@@ -1,7 +1,7 @@
 # Figures of earlier builds of the proxy and the library
 
 The manual has only figures of the current code. These are the ones that it had before, as they were published.
-The proxy's overload figure was [too high](proxy-start-queue.md). Spring PetClinic and the gate of 0.4.0 were not measured again.
+The proxy's overload figure was [too high](proxy-start-queue.md). Spring PetClinic, Vegas and the gate of 0.4.0 were not measured again.
 
 ## The proxy: losses
 

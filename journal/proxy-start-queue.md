@@ -64,3 +64,29 @@ A trace of the real proxy shows no other slack. About 370 requests enter the loc
 - Slices of 1 s, more than 4 s apart, mostly measured the reopening of idle upstream connections. The benchmark now leaves out each slice's first second.
 - I expected the overload's clients to lower the capacity, through shared caches. A closed loop beside the same load, sent to a paused server, was as fast as alone.
 - h2load never exits if a connection opens after its duration.
+
+## Final runs
+
+The manual has the ranges. The overload needs 16 cores, which I had only at 7e3ebe10, before the fix for short pauses: 77%, 85% and 64%, the last with 35,371 sheds. That bug may explain those sheds; it is not measured.
+At that commit and on that machine, HTTP/1.1 took 25 to 61 µs beside HAProxy's 27 to 35, which is how I found the bug. The surge lost 6,800, 5,352 and 6,402 requests there, and `haproxy:8:1500` 5,920, 3,755 and 4,407.
+
+| share of HAProxy's requests per core, by round | median | range | target |
+|---|--:|--:|--:|
+| HTTP/1.1, 128 connections, 8 rounds | 0.80 | 0.77 to 1.18 | 1 |
+| 1,000 connections | 1.11 | 1.00 to 1.39 | 1 |
+| HTTP/2 to HTTP/1.1 | 1.05 | 0.75 to 1.09 | 2 |
+| HTTP/2 | 0.72 | 0.71 to 0.75 | 2 |
+
+The first row is below the 0.86 to 0.90 of the second round, which had another method. In four alternating rounds, the old build had 0.71 to 0.89 and the new one 0.76 to 0.96.
+
+Up to three examples ran at once on four cores, apart from the ticket shop's surge and three runs of the seat service's. Runs that lacked CPU were repeated, and lost:
+
+| run | lost |
+|---|--:|
+| `table-lock`: the proxy, `haproxy:8:1500`, `haproxy:20:40` | 7,020; 3,319; 4,558 |
+| `slow-payments`, the same | 0; 4,531; 1,786 |
+| `cache-restart`, `nginx:40` | 1,665 |
+| `slow-uploads`: the proxy shed 5% before the trigger | No verdict |
+
+Four such runs were not repeated, and are in the manual's ranges: the surge behind `haproxy:20:40` (8,982) and `nginx:40` (5,978), one of `slow-uploads` (0), and the seat service's surge with `semaphore` (1,373).
+That surge lost 162 and 358 with `library` on shared cores, and 25, 83 and 110 alone. The manual had 0 to 10, on six cores. I did not run the old build beside it.
