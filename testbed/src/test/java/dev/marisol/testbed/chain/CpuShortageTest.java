@@ -198,7 +198,8 @@ class CpuShortageTest {
 
     assertThat(seconds.get(2).get(Figure.GOODPUT)).isLessThan(0.9);
     assertThat(seconds.subList(5, 9))
-        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isOne());
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isOne())
+        .allSatisfy(second -> assertThat(second.get(Figure.SHED_RATE)).isZero());
   }
 
   private RunResult simulateChain(int seed, String keys) throws Exception {
