@@ -85,7 +85,60 @@ On 220174aa, which changed the gate after that, 23,818 more requests under fault
 
 - **A steep surge of bots can defeat the proxy's fairness.** The load rose to five times the capacity at once, and clients waited 2.5 s. In the run that was traced, the gate passed 2,000 requests before it enforced a limit. In another it then kept a queue of 550 ms in the upstream.
   People lost 0, 0, 0, 0.1% and 22% of their journeys on 482ba6aa, and 0, 6%, 7% and 19% on 220174aa. With two runs at once on the three cores, the latter lost 0, 0, 69% and 90%.
-  By its code, the change between them cannot act on an upstream that takes 20 ms, but so few runs do not show that. The cause was not found, and no test reproduces it.
+  The change between them plays no part. The causes are [below](#why-a-steep-surge-defeats-fairness), and `SteepSurgeTest` has two tests that are expected to fail.
 - **A proxy that starts in a backlog can still take it for polls,** if clients wait for longer than the timeout. That is the likely cause of the 44 purchases/s. `LateAnswersTest` has a test that is expected to fail.
 - **A restarted room keeps the estimates of earlier tickets, even when idle.** After three restarts or pauses and a switch of controls, about 700 people waited for up to 100 s more at a nearly idle store. `WaitingRoomTest` has such a test.
 - **The order is less exact than was documented:** 2 s, and 20 to 40 s after a restart. The first runs failed both, and the checker now has the measured 6 s and 60 s of docs/clients.md.
+
+## Why a steep surge defeats fairness
+
+A second model tester logged the gate's limits, baselines and rounds in the same workload, on three cores. The branch that 220174aa added, `LimitTracker.isMostlyPaused`, was true in none of the 2,926 rounds of ten runs, three of which failed the check.
+
+| build | runs at once | seed | journeys | lost | of those, started after 3 s | most requests in flight, sampled every 200 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| cf3c3229 | 1 | 210 | 1,205 | 0 | 0 | 81 |
+| | 1 | 211 | 1,131 | 0 | 0 | 34 |
+| | 1 | 212 | 1,210 | 0 | 0 | 46 |
+| | 1 | 213 | 1,159 | 0 | 0 | 43 |
+| | 2 | 204 | 1,188 | **365** | 213 | 571 |
+| | 2 | 205 | 1,182 | **49** | 0 | 597 |
+| | 2 | 206 | 1,188 | **14** | 2 | 430 |
+| | 2 | 207 | 1,149 | **531** | 377 | 2,804 |
+| | 2 | 208 | 1,215 | 0 | 0 | 96 |
+| | 2 | 209 | 1,249 | 0 | 0 | 44 |
+| With rules A and C below | 2 | 204 | 1,211 | 0 | 0 | 69 |
+| | 2 | 205 | 1,215 | **4** | 2 | 624 |
+| | 2 | 206 | 1,204 | **545** | 344 | 2,955 |
+| | 2 | 207 | 1,162 | 0 | 0 | 47 |
+| | 2 | 208 | 1,219 | 0 | 0 | 18 |
+| | 2 | 209 | 1,234 | **378** | 183 | 2,113 |
+
+The onset decides, not the seed: every run with under 100 requests in flight lost nothing, and every run with over 400 lost journeys. There are three causes.
+
+1. **The pauses of `LagCompensator` hide the onset.** The event loop lags for a second or two, probably since it is short of CPU while it compiles code and opens connections. A paused permit neither ages nor occupies a slot.
+   With seed 205, 597 requests ran under a limit of 72, and 118 of them counted. With seed 207 the backlog opened both routes' breakers, which shed people too for the 7 s that it took to drain.
+2. **A route whose breaker closes gets a new group, even if its former group still exists.** With seed 204, reads and writes then had limits of 146 and 163 on one upstream. Neither group's latency follows its own limit alone.
+3. **One round can raise a baseline without bound.** A resumed group adopts the cost of its first round. The first round after a trial is compared with the trial's cost, from which the pauses were subtracted, so the cost seems not to have fallen with the limit.
+   With seed 204 the baselines rose to 752 and 767 ms, for a service time of 20 ms. That is the standing queue. It ended when both breakers opened.
+
+### Rules that were tried
+
+- A: a route resumes in its former group, if that still exists.
+- B: a measurement more than doubles a baseline only after it has itself lowered the limit.
+- C: a paused permit keeps its slot. The experiment applied that to every pause, which would be wrong for slow uploads.
+
+The model is that of `SteepSurgeTest`, with 30 seeds. Each cell has the share of people's requests that were lost from 3 s to 11 s after the onset. In parentheses are the seeds in which the upstream still took over 200 ms after 6 s. An empty cell was not run.
+
+| rules | pauses of 200 ms | 250 ms | 300 ms | 400 ms |
+|---|--:|--:|--:|--:|
+| None | 0 (0) | 4.4% (22) | 9.8% (0) | 47% (0) |
+| A | 0 (0) | 0.05% (6) | 9.8% (0) | 47% (0) |
+| B | 0 (0) | 8.7% (15) | 9.8% (0) | |
+| A and B | 0 (0) | 0.15% (0) | 9.8% (0) | |
+| C | 7.3% (3) | | | 35% (1) |
+| A and C | 1.7% (4) | | | 35% (1) |
+| A, B and C | 0.05% (2) | 9.8% (0) | 37% (0) | |
+
+None was adopted. A and B together remove the standing queue in the model, but have had neither real runs nor the other tests, and leave the first cause, which loses more.
+C does not remove that cause: the paused requests still do not age, so the trial begins late and halves a concurrency of 1,000.
+A fix must tell a lagging loop before a full upstream from one before a healthy upstream, which [must not be limited](proxy.md#the-gate-and-the-loops-lag).
