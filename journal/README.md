@@ -29,6 +29,12 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An outside check of saved bookings](outside-check-of-saved-bookings.md)
 - [An outside check of the gate](outside-check-of-the-gate.md)
 - [An outside check of the fixes to false verdicts](outside-check-of-verdicts.md)
+- [An outside check of the chain of 0.5.0](outside-check-of-0.5.0-chain.md)
+- [An outside check of the proxy, the waiting room and journeys](outside-check-of-0.5.0-proxy.md)
+- [The regression check of 0.5.0](regression-check-of-0.5.0.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
+- [The known issues and their tests](known-issues-and-their-tests.md)
+- [A manual that lets a reader predict](manual.md)
 - [Seeded results could differ between processors](strict-math.md)
 
 ## Speed and cost
@@ -296,6 +302,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Continuations ran in another request's context](continuation-in-another-requests-context.md)
 - [A second bean name took a pool out of its transaction](data-source-alias-escapes-transaction.md)
 - [Delayed requests at a database's gate](delayed-requests-at-a-database-gate.md)
+- [The gate's limit after a drain, and routes that only look cheap](gate-after-a-drain.md)
+- [The proxy starts requests in batches](proxy-start-queue.md)
+- [Figures of earlier builds of the proxy and the library](proxy-and-library-earlier-figures.md)
 - [A fan-out bypassed a fixed limit](fan-out-bypasses-limit.md)
 - [A fast route was shed after one slow request](fast-route-shed-after-slow-request.md)
 - [Functional routes and Ant patterns shared one queue](functional-and-ant-routes.md)
