@@ -47,6 +47,7 @@ A pair is the 10 s before the trigger and the last 10 s. Every run collapsed wit
 | 88cf07c9 | 132 | 3,317,789 | 83.2/131.0 | 4.3/22.0 | 77.1/68.0 | 4.3 | 3.2; 20.9 |
 | 482ba6aa | 116 | 3,324,355 | 82.1/67.6 | 4.3/6.6 | 78.3/60.1 | 4.5 | 2.7; 20.1 |
 
+One more run, for `docs/report.png`, had 14 shared cores and the same verdicts.
 The targets of 115 s and of 0.3 times the CPU in a collapse are missed, at 116 s and 0.51. The healthy CPU is within the range of 0.4.0. The p99 is still 3 ms above that of the first version.
 
 | `machine-loss`, lost (bookings) | seed 1 | seed 2 | seed 3, in a burst of steal |
