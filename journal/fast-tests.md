@@ -48,3 +48,5 @@ The longest classes of the tier now take 14, 10 and 8 s, of 190 s on 3 cores, so
 Each process includes the module's dependencies in its reactor, since Maven 3.8 resolves them in no other way, but compiles nothing and selects only that module's classes.
 
 On 3 cores it took 161 s, where the plain command took 193 s, in one run each. Both ran the same number of tests in each module, 3,377 in all. Its user CPU was 358 s against 337.
+
+On 32 idle cores, after a first run that compiled, it took 34 s, in one run.

@@ -104,6 +104,23 @@ class BrokenPromisesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void machineThatResumesCausesNoLateRefusal() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 2s
+        faults:
+          - at: 10s
+            type: pause
+            target: [gateway-3, booking-3, booking-7, cache-3, cache-7, cache-11, cache-15,
+                     store-1-0, store-2-1, store-3-2]
+            duration: 10s
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void throttledStoreCausesNoLateFailure() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,
