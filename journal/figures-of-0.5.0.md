@@ -95,6 +95,10 @@ Cores and GiB count all processes, and µs only the nodes. Seeds 1 to 3.
 | 228 nodes | 46 | | 0 | 9,455 | 446.9/430.6 | 33.3/30.2 | 20.5 | 18.8 |
 | 43 nodes | 34 | 1.1 | 0 | 9,468 | 96.2/65.4 | 20.1/19.3 | 3.4 | 6.3 |
 | 228 nodes | 44 | | 0 | 9,468 | 447.7/432.1 | 31.1/30.7 | 20.6 | 18.9 |
+| `thousand-nodes`, off | 308 | 0.1 | 321,477 | 3,234 | 2,370/3,032 | 45.6 | 21.9/28.2 | 73.7 |
+| on; 306 late failures, exit 1 | | | 60 (13) | 5,122 | 2,448/2,666 | 41.7/42.8 | 22.8/25.0 | 74.0 |
+
+`rescue` switches 20 s after the trigger's end. `cache-restart` and `cold-cache` recovered 20.5 and 28.7 s after that end, in one run each.
 
 The p99 reaches 25 ms at about 1,000,000 requests/s, so the target of 2,000,000 under 25 ms is missed. That rate was not tried again.
 
@@ -126,7 +130,7 @@ The 289,522 looked like a later regression. Alternating on one machine, 7dd8c4c2
 
 ## Not measured again
 
-The times to rescue a chain and to rebuild a replica, the incidents on several hosts, the agreement of simulation and real processes, and most of `scenarios/incidents/` are no longer published.
+The time to rebuild a replica, the incidents on several hosts, the agreement of simulation and real processes, and most of `scenarios/incidents/` are no longer published.
 `git show 482ba6aa:docs/benchmarks.md` has the earlier tables.
 
 ## Simulated runs
@@ -285,6 +289,8 @@ machine-loss: exit 1, 44s; on-without-coalescing recovered lost 0 (0) least 0 in
 machine-loss: exit 1, 41s; on-without-refill-pacing recovered lost 0 (0) least 0 in 0.0s fail:shed_latency=2866
 machine-loss: exit 1, 48s; on-without-failover recovered lost 147670 (1915) least 0 in 0.7s fail:shed_latency=188360
 machine-loss: exit 1, 46s; on-without-deferred-expiry recovered lost 122 (122) least 0 in 0.0s fail:shed_latency=2869
+machine-loss: exit 1, 46s; on-without-near-cache recovered lost 0 (0) least 0 in 0.0s fail:shed_latency=2850
+machine-loss: exit 1, 42s; on-without-edge-cache recovered lost 0 (0) least 0 in 0.0s fail:shed_latency=2890
 ```
 
 ### People and bots
