@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the callers' timeout, which is the deadline of a request that states none
  * @param healthyTimeoutShare the share of the timeout within which a healthy upstream answers
  * @param idleTimeout ends a request on which no byte has moved for this long
- * @param trustsForwardedHeaders whether the clients are proxies whose forwarding headers are kept
  * @param metricsAddress where Prometheus metrics are served, or null
  */
 public record ProxySettings(
@@ -33,7 +32,7 @@ public record ProxySettings(
     double healthyTimeoutShare,
     Duration idleTimeout,
     Mode mode,
-    boolean trustsForwardedHeaders,
+    ForwardingHeaders forwardingHeaders,
     @Nullable InetSocketAddress metricsAddress,
     int eventLoopCount) {
   /** The timeout of callers whose timeout is unknown. The gate then sizes its queues for 1 s. */
@@ -43,6 +42,18 @@ public record ProxySettings(
   public static final double DEFAULT_HEALTHY_TIMEOUT_SHARE = 0.67;
 
   public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** What the proxy does with {@code X-Forwarded-For} and the related headers of a request. */
+  public enum ForwardingHeaders {
+    /** Removes those of the client, and adds its own. */
+    REPLACE,
+
+    /** Keeps those of the client, which is a trusted proxy, and adds what is missing. */
+    EXTEND,
+
+    /** Changes none, so that a load test's upstream sees the requests of a direct run. */
+    PASS_THROUGH
+  }
 
   /** A certificate chain and its private key, as PEM files. */
   public record Tls(Path certificateFile, Path keyFile) {}

@@ -52,7 +52,7 @@ final class RequestRewriter {
 
   private final AsciiString clientAddress;
   private final AsciiString scheme;
-  private final boolean trustsClient;
+  private final ProxySettings.ForwardingHeaders forwardingHeaders;
 
   /** A connection nearly always repeats its host, which then needs no second validation. */
   private String validHost = "";
@@ -64,7 +64,7 @@ final class RequestRewriter {
                 ? NetUtil.toAddressString(address.getAddress())
                 : "unknown");
     scheme = (settings.tls() == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name();
-    trustsClient = settings.trustsForwardedHeaders();
+    forwardingHeaders = settings.forwardingHeaders();
   }
 
   /** Returns why {@code head} cannot be forwarded, or null. Rewrites an absolute target first. */
@@ -122,12 +122,15 @@ final class RequestRewriter {
       // gRPC servers require it, and the proxy does forward trailers.
       headers.addValid(HttpHeaderNames.TE, HttpHeaderValues.TRAILERS);
     }
-    addForwardingHeaders(headers);
+    if (forwardingHeaders != ProxySettings.ForwardingHeaders.PASS_THROUGH) {
+      addForwardingHeaders(headers);
+    }
     head.setProtocolVersion(HttpVersion.HTTP_1_1);
     return new ClientRequest(head, hasBody, isWebSocket);
   }
 
   private void addForwardingHeaders(HeaderList headers) {
+    boolean trustsClient = forwardingHeaders == ProxySettings.ForwardingHeaders.EXTEND;
     if (!trustsClient) {
       for (AsciiString name : FORWARDING_NAMES) {
         headers.remove(name);

@@ -91,7 +91,7 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
   /** Looks up the host's addresses, and keeps the previous ones if that fails. Blocks. */
   void resolveHost() {
     try {
-      hostAddresses = List.of(InetAddress.getAllByName(address.host()));
+      hostAddresses = List.of(address.resolver().resolveName(address.host()));
     } catch (UnknownHostException failure) {
       logFailure(failure);
     }

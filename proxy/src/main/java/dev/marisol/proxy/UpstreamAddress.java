@@ -1,6 +1,8 @@
 package dev.marisol.proxy;
 
 import io.netty.handler.codec.http.HttpScheme;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,12 +12,24 @@ import java.util.regex.Pattern;
  *
  * @param host a name or an IP address, without brackets
  */
-public record UpstreamAddress(String host, int port, boolean usesTls) {
+public record UpstreamAddress(String host, int port, boolean usesTls, Resolver resolver) {
+  private static final Resolver SYSTEM_RESOLVER = InetAddress::getAllByName;
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(?:(?<scheme>https?)://)?(?:(?<name>[\\w.-]+)|\\[(?<ipv6>[0-9a-fA-F:.]+)])"
               + "(?::(?<port>[0-9]{1,5}))?/?");
   private static final int MAX_PORT = 65_535;
+
+  /** Looks up the addresses of a host name, the preferred one first. It may block. */
+  @FunctionalInterface
+  public interface Resolver {
+    InetAddress[] resolveName(String hostName) throws UnknownHostException;
+  }
+
+  /** Creates an origin whose host the system resolves. */
+  public UpstreamAddress(String host, int port, boolean usesTls) {
+    this(host, port, usesTls, SYSTEM_RESOLVER);
+  }
 
   /**
    * Parses {@code HOST:PORT}, {@code http://HOST[:PORT]} or {@code https://HOST[:PORT]}.

@@ -153,7 +153,9 @@ final class ProxyFixture implements AfterEachCallback {
                 ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
                 options.idleTimeout,
                 Mode.ENFORCE,
-                options.trustsForwardedHeaders,
+                options.trustsForwardedHeaders
+                    ? ProxySettings.ForwardingHeaders.EXTEND
+                    : ProxySettings.ForwardingHeaders.REPLACE,
                 /* metricsAddress= */ null,
                 options.eventLoopCount)));
   }

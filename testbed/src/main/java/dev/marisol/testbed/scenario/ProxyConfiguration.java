@@ -159,7 +159,9 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
         readDuration(
             root.get("idle_timeout"), Duration.ofSeconds(1), ProxySettings.DEFAULT_IDLE_TIMEOUT),
         readMode(root.get("mode")),
-        readFlag(root.get("trust_forwarded")),
+        readFlag(root.get("trust_forwarded"))
+            ? ProxySettings.ForwardingHeaders.EXTEND
+            : ProxySettings.ForwardingHeaders.REPLACE,
         metrics.isAbsent() ? null : readSocketAddress(metrics),
         eventLoops.isAbsent()
             ? ProxySettings.getDefaultEventLoopCount()

@@ -118,8 +118,7 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
         ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
         ProxySettings.DEFAULT_IDLE_TIMEOUT,
         Mode.ENFORCE,
-        // Forwarding headers that the scenario sets must reach the service as in a direct run.
-        /* trustsForwardedHeaders= */ true,
+        ProxySettings.ForwardingHeaders.PASS_THROUGH,
         /* metricsAddress= */ null,
         ProxySettings.getDefaultEventLoopCount());
   }

@@ -95,7 +95,7 @@ class ProxyConfigurationTest {
         .containsExactly(new UpstreamAddress("api.test", 443, true));
     assertThat(settings.upstreams().caFile()).isEqualTo(caFile);
     assertThat(settings.upstreams().verifiesCertificates()).isTrue();
-    assertThat(settings.trustsForwardedHeaders()).isFalse();
+    assertThat(settings.forwardingHeaders()).isEqualTo(ProxySettings.ForwardingHeaders.REPLACE);
   }
 
   @ParameterizedTest
