@@ -196,7 +196,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     }
     KindTraffic kind = kinds.get(kindIndex);
     if (isWelcome()) {
-      kind.addAttempt(response.getLabel(attempt.outcome()));
+      kind.addAttempt(response, attempt.outcome());
     }
     if (attempt.last() && isWelcome()) {
       Attempt deciding = earlyAnswers.getOrDefault(attempt.requestId(), attempt);

@@ -22,7 +22,8 @@ import java.util.zip.CheckedInputStream;
  *           (from version 5, and only if the outcome is no answer)
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
- * service = attempt kind, statusCode, hasWrongBody     (from version 4)
+ * service = attempt kind, reply, [count, earlier reply*]     (from version 4; [] from version 6)
+ * reply   = statusCode, defect, stage (from version 6)
  * sender  = population, journeyId + 1, step, flags     (from version 5; precedes its attempt)
  * start   = journeyId, population, start time, skippedCount     (from version 5)
  * stop    = journeyId, end time, reason                (from version 5)
@@ -39,7 +40,7 @@ public final class RiderHistoryFormat {
   public static final int MAX_DAY_COUNT = 10_000;
 
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 5;
+  static final int VERSION = 6;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;

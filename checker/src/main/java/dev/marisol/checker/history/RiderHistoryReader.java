@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class RiderHistoryReader {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final JourneyEnd[] JOURNEY_ENDS = JourneyEnd.values();
+  private static final ServiceResponse.Defect[] DEFECTS = ServiceResponse.Defect.values();
+  private static final ServiceResponse.Stage[] STAGES = ServiceResponse.Stage.values();
 
   private final int shardCount;
   private final int cacheCount;
@@ -79,8 +81,7 @@ public final class RiderHistoryReader {
           visitor.onServiceAttempt(
               readAttempt(input),
               input.readIndex("kind", Integer.MAX_VALUE),
-              new ServiceResponse(
-                  (int) input.readSigned(), input.readIndex("hasWrongBody", 2) == 1));
+              readServiceResponse(input));
       case RiderHistoryFormat.READ_BACK_TAG ->
           visitor.onReadBack(
               new ReadBack(input.readSigned(), (int) input.readSigned(), input.readSigned()));
@@ -100,6 +101,27 @@ public final class RiderHistoryReader {
               JOURNEY_ENDS[input.readIndex("reason", JOURNEY_ENDS.length)]);
       default -> throw new HistoryFormatException("unknown record tag " + tag);
     }
+  }
+
+  private static ServiceResponse readServiceResponse(BlockInput input)
+      throws HistoryFormatException {
+    ServiceResponse last = readResponse(input);
+    int earlierCount =
+        input.getVersion() < 6 ? 0 : input.readIndex("earlier response count", Integer.MAX_VALUE);
+    List<ServiceResponse> earlier = new ArrayList<>();
+    while (earlier.size() < earlierCount) {
+      earlier.add(readResponse(input));
+    }
+    return last.withEarlierResponses(earlier);
+  }
+
+  private static ServiceResponse readResponse(BlockInput input) throws HistoryFormatException {
+    return new ServiceResponse(
+        (int) input.readSigned(),
+        DEFECTS[input.readIndex("defect", DEFECTS.length)],
+        input.getVersion() < 6
+            ? ServiceResponse.Stage.REQUEST
+            : STAGES[input.readIndex("stage", STAGES.length)]);
   }
 
   private static Sender readSender(BlockInput input) throws HistoryFormatException {

@@ -97,9 +97,17 @@ public final class RiderHistoryWriter implements Closeable {
   public void writeServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response) {
     writeAttempt(RiderHistoryFormat.SERVICE_TAG, attempt);
     output.writeUnsigned(kindIndex);
-    output.writeSigned(response.statusCode());
-    output.writeUnsigned(response.hasWrongBody() ? 1 : 0);
+    writeResponse(response);
+    output.writeUnsigned(response.earlierResponses().size());
+    response.earlierResponses().forEach(this::writeResponse);
     output.endRecord();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The enums say that their ordinals are stored.
+  private void writeResponse(ServiceResponse response) {
+    output.writeSigned(response.statusCode());
+    output.writeUnsigned(response.defect().ordinal());
+    output.writeUnsigned(response.stage().ordinal());
   }
 
   /**

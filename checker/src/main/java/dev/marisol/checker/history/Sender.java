@@ -8,7 +8,7 @@ package dev.marisol.checker.history;
  *     journey
  * @param step an index into the population's steps; 0 if it has none
  * @param auxiliary whether an answer does not count toward the step's repetitions, as for a login
- *     that renews a token or a reply that redirects
+ *     or a redirect. Only a history of version 5 has those as requests of their own
  * @param waitlisted whether the reply was the refusal of a waiting room, with a ticket
  * @param dependent whether the request follows an earlier one of its rider, as a later step, a
  *     refresh or a poll does

@@ -2,6 +2,7 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.RunDescription.RequestKind;
 import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.summary.SummaryMerger;
 import java.util.Map;
@@ -10,9 +11,10 @@ import java.util.TreeMap;
 /**
  * The requests of one kind to a user's service.
  *
- * @param statuses the number of attempts by {@link ServiceResponse#getLabel label}
+ * @param statuses the number of HTTP requests, logins and redirects included, by {@link
+ *     ServiceResponse#getLabel label}
  * @param lostByStatus the lost requests by the label of their last attempt
- * @param unauthorized the lost requests whose last attempt had its credentials rejected
+ * @param unauthorized the lost requests whose last attempt had old credentials rejected
  */
 public record KindTraffic(
     RequestKind kind,
@@ -25,8 +27,9 @@ public record KindTraffic(
     this(kind, new Traffic(), new TreeMap<>(), new TreeMap<>(), new BinnedCounter());
   }
 
-  public void addAttempt(String label) {
-    statuses.merge(label, 1L, Long::sum);
+  public void addAttempt(ServiceResponse response, Outcome outcome) {
+    response.earlierResponses().forEach(earlier -> addAttempt(earlier, outcome));
+    statuses.merge(response.getLabel(outcome), 1L, Long::sum);
   }
 
   /** Counts the request that {@code deciding} decided, whose last attempt got {@code last}. */
@@ -38,7 +41,7 @@ public record KindTraffic(
           1L,
           Long::sum);
     }
-    if (!deciding.outcome().isAnswer() && last.rejectsCredentials()) {
+    if (!deciding.outcome().isAnswer() && last.rejectsOldCredentials()) {
       unauthorized.increment(deciding.arrivalNanos());
     }
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,15 @@ class RiderHistoryTest {
     }
   }
 
+  private static ServiceResponse drawResponse(Random random) {
+    return new ServiceResponse(
+        random.nextInt(600),
+        List.of(ServiceResponse.Defect.values())
+            .get(random.nextInt(ServiceResponse.Defect.values().length)),
+        List.of(ServiceResponse.Stage.values())
+            .get(random.nextInt(ServiceResponse.Stage.values().length)));
+  }
+
   private static List<List<Object>> writeRandomRecords(Path directory, Random random)
       throws IOException {
     List<List<Object>> records = new ArrayList<>();
@@ -71,7 +81,12 @@ class RiderHistoryTest {
           records.add(List.of(attempt, number, seat, seat + 1));
           records.add(List.of(new ReadBack(attempt.requestId(), seat, number)));
         } else if (random.nextBoolean()) {
-          ServiceResponse response = new ServiceResponse(seat, random.nextBoolean());
+          ServiceResponse response =
+              drawResponse(random)
+                  .withEarlierResponses(
+                      Stream.generate(() -> drawResponse(random))
+                          .limit(random.nextInt(3))
+                          .toList());
           writer.writeServiceAttempt(attempt, index, response);
           records.add(List.of(attempt, index, response));
         } else {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * end closes the connections.
  */
 public final class Http1Client {
+  /** A response with larger headers is a failure. */
+  public static final int MAX_RESPONSE_HEADER_BYTES = HttpLimits.MAX_RESPONSE_HEADER_BYTES;
+
   /** Below the keep-alive timeout of common servers, whose close could cross a new request. */
   private static final long MAX_IDLE_NANOS = SECONDS.toNanos(4);
 

@@ -7,6 +7,7 @@ import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
 import dev.marisol.runtime.rpc.CallFailure;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -21,8 +22,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.ByteArrayOutputStream;
 import java.net.SocketAddress;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
     final Timer timer;
     int statusCode;
     boolean keepAlive;
-    byte[] body = Request.NO_BODY;
+    final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
     Exchange(FullHttpRequest request, ResponseHandler handler, Timer timer) {
       this.request = request;
@@ -155,11 +156,9 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void appendChunk(Exchange current, ByteBuf chunk) {
-    int offset = current.body.length;
-    int length = Math.min(chunk.readableBytes(), maxBodyBytes - offset);
+    int length = Math.min(chunk.readableBytes(), maxBodyBytes - current.body.size());
     if (length > 0) {
-      current.body = Arrays.copyOf(current.body, offset + length);
-      chunk.getBytes(chunk.readerIndex(), current.body, offset, length);
+      current.body.writeBytes(ByteBufUtil.getBytes(chunk, chunk.readerIndex(), length));
     }
   }
 
@@ -174,7 +173,7 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
           } else {
             close();
           }
-          completed.handler.onResponse(completed.statusCode, completed.body);
+          completed.handler.onResponse(completed.statusCode, completed.body.toByteArray());
         });
   }
 

@@ -27,9 +27,7 @@ final class AttemptRecorder {
       history.writeServiceAttempt(
           attempt,
           service.requests().indexOf(ServiceRequestFactory.getKind(request)),
-          reply instanceof ServiceReply serviceReply
-              ? serviceReply.response()
-              : ServiceResponse.NONE);
+          describeAttempt(request, (ServiceReply) reply));
     } else if (arrival.booking()) {
       history.writeBooking(
           attempt,
@@ -44,5 +42,12 @@ final class AttemptRecorder {
     } else {
       history.writeFailedRead(attempt);
     }
+  }
+
+  private static ServiceResponse describeAttempt(Message request, @Nullable ServiceReply reply) {
+    if (request instanceof ServiceStep step) {
+      return step.describeAttempt(reply);
+    }
+    return reply == null ? ServiceResponse.NONE : reply.response();
   }
 }

@@ -109,7 +109,9 @@ public final class GeneratorMain {
       LoadGenerator generator =
           new LoadGenerator(
               loop,
-              monitor == null ? createClients(loop, launch, scenario) : monitor.getClients(),
+              monitor == null
+                  ? createClients(loop, launch, scenario)
+                  : StepCaller.wrapClients(loop, monitor.getClients()),
               scenario,
               launch.controls(),
               launch.partition(),

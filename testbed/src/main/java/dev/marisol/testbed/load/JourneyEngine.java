@@ -149,10 +149,10 @@ final class JourneyEngine {
 
   private void advanceJourney(RiderState rider, boolean isSoldOut, long nowNanos) {
     PopulationDraws draws = getDraws(rider);
-    if (rider.requestIndex == draws.countRequests() - 1) {
-      endJourney(rider, JourneyEnd.FINISHED, nowNanos);
-    } else if (isSoldOut) {
+    if (isSoldOut) {
       endJourney(rider, JourneyEnd.SOLD_OUT, nowNanos);
+    } else if (rider.requestIndex == draws.countRequests() - 1) {
+      endJourney(rider, JourneyEnd.FINISHED, nowNanos);
     } else {
       long thinkTimeNanos = draws.drawThinkTimeNanos(rider);
       rider.requestIndex++;
@@ -254,7 +254,7 @@ final class JourneyEngine {
                 population.index(),
                 recordedJourneyId,
                 stepIndex,
-                outcome.isAnswer() && !isStepAnswered(),
+                /* auxiliary= */ false,
                 received != null,
                 isDependent));
       }
@@ -263,19 +263,13 @@ final class JourneyEngine {
 
     @Override
     public void onRequestDecided(long nowNanos) {
-      if (isStepAnswered()) {
+      if (continuation != null) {
         advanceJourney(rider, continuation == Continuation.STOP, nowNanos);
-      } else if (continuation == Continuation.RESEND) {
-        scheduleRequest(rider, nowNanos, 0);
-      } else if (continuation == null && queued != null) {
+      } else if (queued != null) {
         waitOrGiveUp(rider, queued, nowNanos);
       } else {
         refreshOrGiveUp(rider, nowNanos);
       }
-    }
-
-    private boolean isStepAnswered() {
-      return continuation == Continuation.ADVANCE || continuation == Continuation.STOP;
     }
   }
 }

@@ -16,14 +16,8 @@ public interface JourneyScript {
     /** Waits for the step's think time, and then sends the journey's next request. */
     ADVANCE,
 
-    /** Sends another request for the same step at once, as after a redirect or a login. */
-    RESEND,
-
     /** Ends the journey, since the answer leaves nothing to buy. It is not lost. */
-    STOP,
-
-    /** Treats the request as failed, as when the answer lacks a value that a later step needs. */
-    FAIL
+    STOP
   }
 
   /** The values of one journey, such as its cookies. One without any can be shared. */

@@ -67,9 +67,12 @@ public final class RequestTemplate {
     return value;
   }
 
-  /** Returns the templates of {@code service} in the environment of this process. */
+  /**
+   * Returns the templates of {@link ServiceSpec#listAllRequests} in the environment of this
+   * process.
+   */
   public static List<RequestTemplate> createAll(ServiceSpec service) {
-    return service.requests().stream()
+    return service.listAllRequests().stream()
         .map(spec -> new RequestTemplate(spec, service.keys(), System.getenv()))
         .toList();
   }

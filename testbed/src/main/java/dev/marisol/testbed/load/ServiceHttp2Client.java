@@ -2,6 +2,7 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Timer;
+import dev.marisol.node.http.Http1Client;
 import dev.marisol.node.http.TlsClient;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -22,18 +23,23 @@ import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.EmptyHttp2Headers;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrame;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AttributeKey;
 import java.io.ByteArrayOutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -49,11 +55,21 @@ import org.jspecify.annotations.Nullable;
  * Calls a user's service over HTTP/2: with prior knowledge for http, and with ALPN for https.
  * Riders are separate apps, so a connection carries one request at a time, and a failure closes it.
  * On a shared connection, its stream limit and its TCP backoff would hold back all riders.
+ *
+ * <p>A request that the server has declared unprocessed, by GOAWAY or REFUSED_STREAM, is sent again
+ * on a new connection within the same call (RFC 9113, section 8.7).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream.
 final class ServiceHttp2Client implements Caller {
 
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A server may decline every connection, and must then not get new ones without end. */
+  private static final int MAX_RESEND_COUNT = 3;
+
+  /** Unlike the pipeline, an attribute outlasts the connection's close. */
+  private static final AttributeKey<Http2Connection> STATE_KEY =
+      AttributeKey.valueOf(ServiceHttp2Client.class, "state");
 
   private record IdleConnection(Channel channel, long sinceNanos) {}
 
@@ -77,7 +93,8 @@ final class ServiceHttp2Client implements Caller {
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    Exchange exchange = new Exchange((ServiceRequest) request, timeoutNanos, handler);
+    Exchange exchange =
+        new Exchange((ServiceRequest) request, loop.nanoTime() + timeoutNanos, 0, handler);
     Channel idle = takeIdleConnection();
     exchange.connection = idle == null ? openConnection(exchange) : idle;
     if (idle != null) {
@@ -92,8 +109,7 @@ final class ServiceHttp2Client implements Caller {
     }
     while (!idleConnections.isEmpty()) {
       Channel channel = idleConnections.pop().channel();
-      if (channel.isActive()
-          && !channel.pipeline().get(Http2FrameCodec.class).connection().goAwayReceived()) {
+      if (channel.isActive() && !channel.attr(STATE_KEY).get().goAwayReceived()) {
         return channel;
       }
       Sockets.close(channel);
@@ -104,7 +120,10 @@ final class ServiceHttp2Client implements Caller {
   private Channel openConnection(Exchange firstExchange) {
     Http2FrameCodec codec =
         Http2FrameCodecBuilder.forClient()
-            .initialSettings(Http2Settings.defaultSettings().pushEnabled(false))
+            .initialSettings(
+                new Http2Settings()
+                    .pushEnabled(false)
+                    .maxHeaderListSize(Http1Client.MAX_RESPONSE_HEADER_BYTES))
             .gracefulShutdownTimeoutMillis(0)
             .build();
     ChannelInboundHandlerAdapter lifecycle =
@@ -137,6 +156,7 @@ final class ServiceHttp2Client implements Caller {
         loop,
         address,
         channel -> {
+          channel.attr(STATE_KEY).set(codec.connection());
           WriteBatcher.install(loop, channel, Long.MAX_VALUE);
           Sockets.shortenFinTimeout(channel);
           Sockets.useAllLocalPorts(channel);
@@ -159,19 +179,26 @@ final class ServiceHttp2Client implements Caller {
 
   private final class Exchange extends SimpleChannelInboundHandler<Http2StreamFrame> {
     private final ServiceRequest request;
+    private final long endNanos;
+    private final int resendCount;
     private final ReplyHandler handler;
     private final Timer timer;
     private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
     private @Nullable Channel connection;
-    private @Nullable Channel stream;
+    private @Nullable Http2StreamChannel stream;
     private Http2Headers responseHeaders = EmptyHttp2Headers.INSTANCE;
     private int statusCode;
     private boolean isFinished;
+    private boolean isRefused;
 
-    Exchange(ServiceRequest request, long timeoutNanos, ReplyHandler handler) {
+    Exchange(ServiceRequest request, long endNanos, int resendCount, ReplyHandler handler) {
       this.request = request;
+      this.endNanos = endNanos;
+      this.resendCount = resendCount;
       this.handler = handler;
-      timer = loop.schedule(timeoutNanos, () -> failExchange(CallFailure.TIMEOUT));
+      timer =
+          loop.schedule(
+              Math.max(0, endNanos - loop.nanoTime()), () -> failExchange(CallFailure.TIMEOUT));
     }
 
     void openStream(Channel channel) {
@@ -239,12 +266,38 @@ final class ServiceHttp2Client implements Caller {
       failExchange(CallFailure.CONNECTION_LOST);
     }
 
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      isRefused |=
+          event instanceof Http2ResetFrame reset
+              && reset.errorCode() == Http2Error.REFUSED_STREAM.code();
+      context.fireUserEventTriggered(event);
+    }
+
     private List<String> listHeaderValues(String name) {
       return responseHeaders.getAll(name).stream().map(CharSequence::toString).toList();
     }
 
     void failExchange(CallFailure failure) {
-      finishExchange(() -> handler.onFailure(failure));
+      boolean isResent =
+          failure != CallFailure.TIMEOUT && resendCount < MAX_RESEND_COUNT && isUnprocessed();
+      finishExchange(isResent ? this::resendRequest : () -> handler.onFailure(failure));
+    }
+
+    private boolean isUnprocessed() {
+      Http2Connection state = connection == null ? null : connection.attr(STATE_KEY).get();
+      if (state == null || !state.goAwayReceived()) {
+        return isRefused;
+      }
+      // The id is negative until the request's headers have been written.
+      int streamId = stream == null ? -1 : stream.stream().id();
+      return isRefused || streamId < 0 || streamId > state.local().lastStreamKnownByPeer();
+    }
+
+    /** The idle connections may be about to get a GOAWAY as well. */
+    private void resendRequest() {
+      Exchange next = new Exchange(request, endNanos, resendCount + 1, handler);
+      next.connection = openConnection(next);
     }
 
     private void finishExchange(Runnable notification) {

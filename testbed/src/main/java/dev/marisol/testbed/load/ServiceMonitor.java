@@ -44,7 +44,7 @@ public final class ServiceMonitor implements Closeable {
       throws IOException {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     boolean checksBodies =
-        service.requests().stream()
+        service.listAllRequests().stream()
             .anyMatch(kind -> kind.expected().body().hasChecks() || !kind.extractions().isEmpty());
     int maxBodyBytes = checksBodies ? ExpectedResponse.MAX_BODY_BYTES : 0;
     Scenario.Rider.Protocol protocol = scenario.rider().protocol();
@@ -112,10 +112,12 @@ public final class ServiceMonitor implements Closeable {
     @Override
     public void onReply(Message message) {
       ServiceReply reply = (ServiceReply) message;
-      if (!reply.isAnswer()) {
-        failureCountsByLabel.merge(reply.getLabel(), 1L, Long::sum);
-      } else if (request.kind().critical() && !reply.details().isIntermediate()) {
+      if (reply.isAnswer()
+          && request.kind().critical()
+          && request.rules().stage() != ServiceResponse.Stage.LOGIN) {
         writeId(request.id());
+      } else if (!reply.isAnswer() && !reply.details().isIntermediate()) {
+        failureCountsByLabel.merge(reply.getLabel(), 1L, Long::sum);
       }
       handler.onReply(reply);
     }

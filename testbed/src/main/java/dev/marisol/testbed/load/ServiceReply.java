@@ -24,21 +24,21 @@ public record ServiceReply(
    *
    * @param values the extracted values, by name
    * @param cookies the values of {@code Set-Cookie}
-   * @param redirectTarget the path and query of a redirect that is to be followed
+   * @param redirect the redirect that is to be followed
    * @param needsLogin whether the client is to log in and send the request again
    * @param queued the ticket of a waiting room
    */
   record Details(
       Map<String, String> values,
       List<String> cookies,
-      @Nullable String redirectTarget,
+      SessionRules.@Nullable Redirect redirect,
       boolean needsLogin,
       @Nullable Queued queued) {
     static final Details NONE = new Details(Map.of(), List.of(), null, false, null);
 
     /** Returns whether the request needs a further one to take effect. */
     boolean isIntermediate() {
-      return redirectTarget != null || needsLogin;
+      return redirect != null || needsLogin;
     }
 
     @Override

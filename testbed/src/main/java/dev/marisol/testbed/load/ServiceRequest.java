@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.checker.history.ServiceResponse;
+import dev.marisol.checker.history.ServiceResponse.Defect;
+import dev.marisol.checker.history.ServiceResponse.Stage;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Queued;
 import dev.marisol.testbed.scenario.ExpectedBody;
+import dev.marisol.testbed.scenario.ExpectedResponse;
 import dev.marisol.testbed.scenario.Extraction;
 import dev.marisol.testbed.scenario.ResponseBody;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -21,7 +24,7 @@ import org.apache.commons.lang3.math.NumberUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to a user's service. Its texts may hold secrets, so it never prints them.
+ * One HTTP request to a user's service. Its texts may hold secrets, so it never prints them.
  *
  * @param headers by their names in lower case
  * @param expectedBody that of {@code kind}, with its placeholders filled
@@ -49,25 +52,31 @@ public record ServiceRequest(
   /** {@code headersByName} gives the values of a header of the response from {@code url}. */
   ServiceReply judgeResponse(
       URI url, int statusCode, Function<String, List<String>> headersByName, byte[] responseBody) {
-    if (!kind.expected().acceptsStatus(statusCode)) {
-      ServiceReply.Details details =
-          rules.hasSession()
-              ? inspectUnexpectedResponse(url, statusCode, headersByName)
-              : ServiceReply.Details.NONE;
-      return new ServiceReply(
-          new ServiceResponse(statusCode, false), details.isIntermediate(), "", details);
+    ExpectedResponse expected = kind.expected();
+    boolean isPrimary = expected.isPrimaryStatus(statusCode);
+    // A login with another expected status, such as 409, has no values for the waiting step.
+    if (!expected.acceptsStatus(statusCode) || (!isPrimary && rules.stage() == Stage.LOGIN)) {
+      return judgeUnexpectedStatus(url, statusCode, headersByName);
     }
+    ResponseBody content = new ResponseBody(responseBody, headersByName);
     Map<String, String> values = new HashMap<>();
     Optional<String> problem =
-        kind.expected().isPrimaryStatus(statusCode)
-            ? readAnswer(headersByName, new ResponseBody(responseBody), values)
-            : Optional.empty();
+        isPrimary ? readAnswer(headersByName, content, values) : Optional.empty();
+    Defect defect =
+        problem.isEmpty()
+            ? Defect.NONE
+            : expectedBody.rejectsCredentials(content) ? Defect.UNAUTHENTICATED : Defect.WRONG_BODY;
     return new ServiceReply(
-        new ServiceResponse(statusCode, problem.isPresent()),
+        new ServiceResponse(statusCode, defect, rules.stage()),
         problem.isEmpty(),
         problem.orElse(""),
         rules.hasSession()
-            ? new ServiceReply.Details(values, headersByName.apply("set-cookie"), null, false, null)
+            ? new ServiceReply.Details(
+                values,
+                headersByName.apply("set-cookie"),
+                null,
+                rules.mayLogIn() && defect == Defect.UNAUTHENTICATED,
+                null)
             : ServiceReply.Details.NONE);
   }
 
@@ -93,21 +102,31 @@ public record ServiceRequest(
     return Optional.empty();
   }
 
-  private ServiceReply.Details inspectUnexpectedResponse(
+  private ServiceReply judgeUnexpectedStatus(
       URI url, int statusCode, Function<String, List<String>> headersByName) {
+    if (!rules.hasSession()) {
+      return new ServiceReply(new ServiceResponse(statusCode, false), false, "");
+    }
     String requestUrl =
         url.getScheme()
             + "://"
             + headers.getOrDefault("host", url.getRawAuthority())
             + getTarget(url);
-    return new ServiceReply.Details(
-        Map.of(),
-        headersByName.apply("set-cookie"),
-        rules
-            .findRedirectTarget(statusCode, requestUrl, headersByName.apply("location"))
-            .orElse(null),
-        rules.mayLogIn() && statusCode == HttpURLConnection.HTTP_UNAUTHORIZED,
-        headersByName.apply("queue-wait-ms").isEmpty() ? null : findTicket(headersByName));
+    Optional<SessionRules.Location> location =
+        SessionRules.findLocation(statusCode, requestUrl, headersByName.apply("location"));
+    boolean isSentToLogin = location.filter(rules::isLoginPage).isPresent();
+    return new ServiceReply(
+        new ServiceResponse(
+            statusCode, isSentToLogin ? Defect.UNAUTHENTICATED : Defect.NONE, rules.stage()),
+        false,
+        "",
+        new ServiceReply.Details(
+            Map.of(),
+            headersByName.apply("set-cookie"),
+            isSentToLogin ? null : location.flatMap(rules::findRedirect).orElse(null),
+            rules.mayLogIn()
+                && (isSentToLogin || statusCode == HttpURLConnection.HTTP_UNAUTHORIZED),
+            headersByName.apply("queue-wait-ms").isEmpty() ? null : findTicket(headersByName)));
   }
 
   private static @Nullable Queued findTicket(Function<String, List<String>> headersByName) {
@@ -126,6 +145,6 @@ public record ServiceRequest(
 
   @Override
   public String toString() {
-    return "%s (%s %s)".formatted(kind.name(), kind.method(), kind.path());
+    return kind.getLabel();
   }
 }

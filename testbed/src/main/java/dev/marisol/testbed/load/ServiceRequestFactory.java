@@ -57,12 +57,12 @@ final class ServiceRequestFactory implements JourneyScript {
             step == null
                 ? selectTemplate(request)
                 : templates.get(service.findRequestIndex(step.request()));
-        return session.createRequest(template, request.key());
+        return session.startStep(template, request.key());
       }
 
       @Override
       public Continuation onAnswer(Message reply) {
-        return session.onAnswer((ServiceReply) reply);
+        return session.finishStep((ServiceReply) reply);
       }
     };
   }
@@ -81,7 +81,7 @@ final class ServiceRequestFactory implements JourneyScript {
 
   @Override
   public Message addIdentity(Message request, long clientId, @Nullable String ticket) {
-    return ((ServiceSession.Request) request).createAttempt(clientId, ticket);
+    return new ServiceStep.Attempt((ServiceStep) request, clientId, ticket);
   }
 
   @Override
@@ -97,9 +97,7 @@ final class ServiceRequestFactory implements JourneyScript {
 
   /** Returns the kind of a request that this class has created. */
   static ServiceSpec.RequestSpec getKind(Message request) {
-    return request instanceof ServiceSession.Request step
-        ? step.getKind()
-        : ((ServiceRequest) request).kind();
+    return request instanceof ServiceStep step ? step.getKind() : ((ServiceRequest) request).kind();
   }
 
   /** Draws a kind by its share, among the critical ones or among the others. */

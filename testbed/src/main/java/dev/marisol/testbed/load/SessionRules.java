@@ -2,25 +2,50 @@ package dev.marisol.testbed.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.marisol.checker.history.ServiceResponse;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How a {@link ServiceSession} wants the response to one request to be judged.
+ * How a {@link ServiceStep} wants the response to one HTTP request to be judged.
  *
- * @param origins the URLs to which a redirect is followed
+ * @param urls the service's URLs
+ * @param aliases further origins of the service, which are never contacted
+ * @param loginPage a path or URL to which the service redirects a client that has to log in
  * @param redirectCount the redirects that led to this request. After one, its path is absolute
- * @param mayLogIn whether a 401 leads to a login
+ * @param mayLogIn whether rejected credentials lead to a login
  */
-record SessionRules(List<URI> origins, int redirectCount, boolean mayLogIn) {
+record SessionRules(
+    List<URI> urls,
+    List<URI> aliases,
+    @Nullable String loginPage,
+    int redirectCount,
+    boolean mayLogIn,
+    ServiceResponse.Stage stage) {
   /** For a request that belongs to no session. */
-  static final SessionRules NONE = new SessionRules(List.of(), 0, false);
+  static final SessionRules NONE =
+      new SessionRules(List.of(), List.of(), null, 0, false, ServiceResponse.Stage.REQUEST);
+
+  /**
+   * A redirect that is to be followed.
+   *
+   * @param target the path and query
+   * @param urlIndex the URL of the service that it names; empty for the one that sent it
+   */
+  record Redirect(String target, OptionalInt urlIndex) {}
+
+  /** The absolute {@code target} of a redirect from {@code base}. */
+  record Location(URI base, URI target) {}
 
   private static final int MAX_REDIRECT_COUNT = 10;
   private static final Set<Integer> REDIRECT_STATUS_CODES = Set.of(301, 302, 303, 307, 308);
@@ -28,37 +53,79 @@ record SessionRules(List<URI> origins, int redirectCount, boolean mayLogIn) {
   private static final Pattern ILLEGAL_CHARACTERS = Pattern.compile("[[^!-~]\"<>\\\\^`{|}]+");
 
   boolean hasSession() {
-    return !origins.isEmpty();
+    return !urls.isEmpty();
   }
 
   /**
-   * Returns the path and query to request next. A redirect that leaves the service is never
-   * followed, since that would send load and credentials to a third party.
+   * Returns the {@code Location} of a redirect, or nothing for another or a malformed response.
    *
    * @param requestUrl the URL that was requested, with the authority of its {@code Host} header
    */
-  Optional<String> findRedirectTarget(int statusCode, String requestUrl, List<String> locations) {
-    if (!REDIRECT_STATUS_CODES.contains(statusCode)
-        || redirectCount == MAX_REDIRECT_COUNT
-        || locations.isEmpty()) {
+  static Optional<Location> findLocation(int statusCode, String requestUrl, List<String> values) {
+    if (!REDIRECT_STATUS_CODES.contains(statusCode) || values.isEmpty()) {
       return Optional.empty();
     }
     try {
       URI base = parseUrl(requestUrl);
-      String location = locations.get(0);
+      String value = values.get(0);
       // For a location that is only a query, URI.resolve drops the last segment of the path.
-      URI target =
-          base.resolve(
-              parseUrl(location.startsWith("?") ? base.getRawPath() + location : location));
-      if (Stream.concat(Stream.of(base), origins.stream())
-          .noneMatch(origin -> hasSameOrigin(origin, target))) {
-        return Optional.empty();
-      }
-      String path = target.getRawPath().isEmpty() ? "/" : target.getRawPath();
-      return Optional.of(target.getRawQuery() == null ? path : path + "?" + target.getRawQuery());
+      return Optional.of(
+          new Location(
+              base,
+              base.resolve(parseUrl(value.startsWith("?") ? base.getRawPath() + value : value))));
     } catch (URISyntaxException e) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * Returns what to request next. A redirect that leaves the service is never followed, since that
+   * would send load and credentials to a third party.
+   */
+  Optional<Redirect> findRedirect(Location location) {
+    if (redirectCount == MAX_REDIRECT_COUNT || !isWithinService(location)) {
+      return Optional.empty();
+    }
+    URI url = location.target();
+    return Optional.of(
+        new Redirect(
+            getPath(url) + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery()),
+            hasSameOrigin(location.base(), url)
+                ? OptionalInt.empty()
+                : IntStream.range(0, urls.size())
+                    .filter(index -> hasSameOrigin(urls.get(index), url))
+                    .findFirst()));
+  }
+
+  /** The location may have further parameters, such as the page to return to. */
+  boolean isLoginPage(Location location) {
+    if (loginPage == null) {
+      return false;
+    }
+    try {
+      URI page = parseUrl(loginPage);
+      URI url = location.target();
+      return (page.isAbsolute() ? hasSameOrigin(page, url) : isWithinService(location))
+          && getPath(page).equals(getPath(url))
+          && listParameters(url).containsAll(listParameters(page));
+    } catch (URISyntaxException e) {
+      // Nothing that findLocation returns can equal such a path.
+      return false;
+    }
+  }
+
+  private boolean isWithinService(Location location) {
+    return Stream.of(List.of(location.base()), urls, aliases)
+        .flatMap(List::stream)
+        .anyMatch(origin -> hasSameOrigin(origin, location.target()));
+  }
+
+  private static String getPath(URI url) {
+    return url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+  }
+
+  private static List<String> listParameters(URI url) {
+    return url.getQuery() == null ? List.of() : List.of(StringUtils.split(url.getQuery(), '&'));
   }
 
   /** Like a browser, it accepts characters such as a space and {@code |} in a path or query. */

@@ -76,10 +76,14 @@ public record ExpectedBody(
 
   /** Returns why {@code body} is no answer. The reason quotes no text, since that may be secret. */
   public Optional<String> findProblem(ResponseBody body) {
-    if (!body.getText().contains(requiredText)) {
+    String text = body.findText().orElse(null);
+    if (text == null) {
+      return Optional.of("its Content-Encoding is neither valid gzip nor valid deflate");
+    }
+    if (!text.contains(requiredText)) {
       return Optional.of("it lacks the text of expect.body_contains");
     }
-    if (excludedTexts.stream().anyMatch(body.getText()::contains)) {
+    if (excludedTexts.stream().anyMatch(text::contains)) {
       return Optional.of("it has a text of expect.body_excludes");
     }
     return isGraphQl || !conditions.isEmpty() ? findJsonProblem(body) : Optional.empty();
@@ -91,7 +95,7 @@ public record ExpectedBody(
       return Optional.of(
           "it is not JSON of at most 1 MiB, which expect.json and expect.graphql need");
     }
-    if (isGraphQl && hasGraphQlErrors(document)) {
+    if (isGraphQl && GraphQl.hasErrors(document)) {
       return Optional.of("it has GraphQL errors, which only expect.graphql: false accepts");
     }
     return conditions.stream()
@@ -100,11 +104,8 @@ public record ExpectedBody(
         .map(condition -> "it fails expect.json." + conditions.indexOf(condition));
   }
 
-  /** The reply to a batch is an array of replies. Some servers send one error as a plain text. */
-  private static boolean hasGraphQlErrors(JsonNode reply) {
-    JsonNode errors = reply.path("errors");
-    return reply.isArray()
-        ? reply.valueStream().anyMatch(ExpectedBody::hasGraphQlErrors)
-        : !errors.isEmpty() || (errors.isTextual() && !errors.asText().isEmpty());
+  /** Returns whether {@code body} has a GraphQL error that means what status 401 does. */
+  public boolean rejectsCredentials(ResponseBody body) {
+    return isGraphQl && body.findJson().filter(GraphQl::rejectsCredentials).isPresent();
   }
 }

@@ -47,8 +47,10 @@ public sealed interface Extraction {
     @Override
     public Optional<String> findValue(
         Function<String, List<String>> headersByName, ResponseBody body) {
-      Matcher match = pattern.matcher(body.getText());
-      return match.find() ? Optional.ofNullable(match.group(1)) : Optional.empty();
+      return body.findText()
+          .map(pattern::matcher)
+          .filter(Matcher::find)
+          .map(match -> match.group(1));
     }
   }
 

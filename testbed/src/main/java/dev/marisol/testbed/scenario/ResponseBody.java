@@ -8,23 +8,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.zip.Deflater;
+import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a service's response, which is decompressed and parsed at most once, on demand. */
+/**
+ * The body of a service's response. It is decoded as its {@code Content-Encoding} and {@code
+ * Content-Type} say, and parsed, at most once and on demand.
+ */
 public final class ResponseBody {
-  /** The low bits of the first byte of a zlib stream name its compression method. */
-  private static final int ZLIB_METHOD_MASK = 0x0f;
-
   private static final ObjectReader JSON_READER =
       new ObjectMapper()
           .readerFor(JsonNode.class)
@@ -34,25 +40,33 @@ public final class ResponseBody {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final byte[] bytes;
+  private final Function<String, List<String>> headersByName;
   private @Nullable String text;
   private @Nullable JsonNode document;
 
-  public ResponseBody(byte[] bytes) {
+  /** {@code headersByName} gives the values of a header, by its name in lower case. */
+  public ResponseBody(byte[] bytes, Function<String, List<String>> headersByName) {
     this.bytes = bytes;
+    this.headersByName = headersByName;
   }
 
-  String getText() {
-    if (text == null) {
-      text = new String(decompressBytes(), UTF_8);
+  /** Returns nothing if the body's coding is unknown, or its data is damaged. */
+  Optional<String> findText() {
+    try {
+      if (text == null) {
+        text = new String(decompressBytes(), getCharset());
+      }
+      return Optional.of(text);
+    } catch (IOException e) {
+      return Optional.empty();
     }
-    return text;
   }
 
   /** Returns nothing if the body is not JSON. */
   Optional<JsonNode> findJson() {
     try {
       if (document == null) {
-        document = JSON_READER.readValue(Strings.CS.removeStart(getText(), "\uFEFF"));
+        document = JSON_READER.readValue(Strings.CS.removeStart(findText().orElse(""), "\uFEFF"));
       }
       return Optional.ofNullable(document);
     } catch (JsonProcessingException e) {
@@ -60,20 +74,42 @@ public final class ResponseBody {
     }
   }
 
-  /** Returns as much of a gzip or deflate body as can be decoded, or else the body itself. */
-  private byte[] decompressBytes() {
-    boolean isGzip = bytes.length > 0 && bytes[0] == (byte) GZIPInputStream.GZIP_MAGIC;
-    if (!isGzip && (bytes.length == 0 || (bytes[0] & ZLIB_METHOD_MASK) != Deflater.DEFLATED)) {
-      return bytes;
+  /** A parameter's value may be quoted, which Netty does not accept. */
+  private Charset getCharset() {
+    return HttpUtil.getCharset(
+        String.join(";", headersByName.apply("content-type")).replace("\"", ""), UTF_8);
+  }
+
+  /** Undoes the codings from the last to the first. */
+  private byte[] decompressBytes() throws IOException {
+    String[] codings =
+        StringUtils.split(String.join(",", headersByName.apply("content-encoding")), ", \t");
+    byte[] decoded = bytes;
+    for (int index = codings.length - 1; index >= 0 && decoded.length > 0; index--) {
+      decoded = removeCoding(codings[index], decoded);
     }
+    return decoded;
+  }
+
+  private static byte[] removeCoding(String coding, byte[] encoded) throws IOException {
     ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-    InputStream encoded = new ByteArrayInputStream(bytes);
-    try (InputStream input =
-        isGzip ? new GZIPInputStream(encoded) : new InflaterInputStream(encoded)) {
+    try (InputStream input = openDecoder(coding, new ByteArrayInputStream(encoded))) {
       IOUtils.copyLarge(input, decoded, 0, ExpectedResponse.MAX_BODY_BYTES);
-    } catch (IOException e) {
-      // The body is not compressed, or only its first MAX_BODY_BYTES were kept.
+    } catch (EOFException e) {
+      // Only the first MAX_BODY_BYTES of a longer body were kept.
+      if (encoded.length < ExpectedResponse.MAX_BODY_BYTES) {
+        throw e;
+      }
     }
-    return decoded.size() == 0 ? bytes : decoded.toByteArray();
+    return decoded.toByteArray();
+  }
+
+  private static InputStream openDecoder(String coding, InputStream encoded) throws IOException {
+    return switch (coding.toLowerCase(Locale.ROOT)) {
+      case "identity" -> encoded;
+      case "gzip", "x-gzip" -> new GZIPInputStream(encoded);
+      case "deflate" -> new InflaterInputStream(encoded);
+      default -> throw new IOException("unknown Content-Encoding " + coding);
+    };
   }
 }

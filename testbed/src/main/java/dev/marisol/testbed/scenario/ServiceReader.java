@@ -46,16 +46,30 @@ final class ServiceReader {
     }
     section.rejectUnknownKeys(
         List.of(
-            "url", "keys", "warm_up", "requests", "login", "redirect_origins", "reset", "verify"));
+            "url",
+            "keys",
+            "warm_up",
+            "requests",
+            "login",
+            "login_page",
+            "redirect_origins",
+            "reset",
+            "verify"));
     checkOtherKeys(root);
     Field warmUp = section.get("warm_up");
-    ServiceRequestReader requests = new ServiceRequestReader(root);
+    ServiceRequestReader reader = new ServiceRequestReader(root);
+    List<ServiceSpec.RequestSpec> requests = reader.readRequests();
+    String loginName = reader.readLoginName();
     return new ServiceSpec(
         readEntries(section.get("url")).stream().map(ServiceReader::readUrl).toList(),
         ServiceKeys.readKeys(section.get("keys")),
         warmUp.isAbsent() ? DEFAULT_WARM_UP : warmUp.readDuration(Duration.ZERO),
-        requests.readRequests(),
-        requests.readLoginName(),
+        requests.stream().filter(reader::isKindOfRequest).toList(),
+        requests.stream()
+            .filter(request -> request.name().equals(loginName))
+            .findFirst()
+            .orElse(null),
+        readLoginPage(section.get("login_page"), root),
         readRedirectOrigins(section.get("redirect_origins"), root),
         readCommand(section.get("reset")),
         readCommand(section.get("verify")));
@@ -65,10 +79,30 @@ final class ServiceReader {
     if (list.isAbsent()) {
       return List.of();
     }
-    if (root.get("populations").readList().isEmpty()) {
-      throw list.createError("needs populations, since other riders follow no redirect");
-    }
+    requirePopulations(list, root);
     return list.readOneOrMore().stream().map(ServiceReader::readUrl).toList();
+  }
+
+  private static @Nullable URI readLoginPage(Field field, Field root) {
+    if (field.isAbsent()) {
+      return null;
+    }
+    requirePopulations(field, root);
+    String requirement = "must be a URL-encoded path such as /sign-in, or an http or https URL";
+    if (!field.readText().matches("(https?://[^/?#]+)?/(?!/)[!-~]*")) {
+      throw field.createError(requirement);
+    }
+    try {
+      return new URI(field.readText());
+    } catch (URISyntaxException e) {
+      throw field.createError(requirement);
+    }
+  }
+
+  private static void requirePopulations(Field field, Field root) {
+    if (root.get("populations").readList().isEmpty()) {
+      throw field.createError("needs populations, since other riders follow no redirect");
+    }
   }
 
   private static List<String> readCommand(Field field) {

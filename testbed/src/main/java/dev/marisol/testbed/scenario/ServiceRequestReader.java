@@ -32,14 +32,6 @@ final class ServiceRequestReader {
           "upgrade");
   static final Pattern HEADER_NAME = Pattern.compile("[-!#$%&'*+.^_`|~0-9A-Za-z]+");
   private static final Pattern PATH = Pattern.compile("/[!-~&&[^{}#]]*");
-  private static final Pattern GRAPHQL_PATH =
-      Pattern.compile("(?i)[^?]*/graphql(\\.json)?/?(\\?|$)");
-
-  /** Matches a document that starts with a selection or an operation, bare or in a JSON member. */
-  private static final Pattern GRAPHQL_BODY =
-      Pattern.compile(
-          "(^|\"query\"\\s*:\\s*\")(\\s|\\\\[nrt])*+((query|mutation|fragment)\\b[^\"]*?)?\\{(\\s|\\\\[nrt])*+[A-Za-z_.]");
-
   private static final Pattern UNDECODED_CODING = Pattern.compile("(?i)\\b(br|zstd)\\b|\\*");
   private static final int MAX_NAME_LENGTH = 60;
   private static final double SHARE_TOLERANCE = 0.011;
@@ -72,6 +64,18 @@ final class ServiceRequestReader {
     if (!field.isAbsent() && populations.isEmpty()) {
       throw field.createError("needs populations, whose clients keep the values");
     }
+  }
+
+  /**
+   * Returns whether riders send {@code request} for its own sake. That is false of a login that is
+   * no step and has no share, which only ever counts as a part of another request.
+   */
+  boolean isKindOfRequest(RequestSpec request) {
+    return !request.name().equals(readLoginName())
+        || request.share() > 0
+        || journeys.listKeys().stream()
+            .flatMap(name -> journeys.get(name).readList().stream())
+            .anyMatch(step -> step.get("request").readText().equals(request.name()));
   }
 
   @Nullable String readLoginName() {
@@ -231,7 +235,8 @@ final class ServiceRequestReader {
     String body = entry.get("body").isAbsent() ? "" : Placeholders.readTemplate(entry.get("body"));
     Field expect = entry.get("expect");
     ExpectedResponse expected =
-        ExpectedResponse.readExpectedResponse(expect, looksLikeGraphQl(method, path, body));
+        ExpectedResponse.readExpectedResponse(
+            expect, GraphQl.isRequest(method, path, Placeholders.fillWithDigits(body, valueNames)));
     if (method.equals("HEAD") && expected.body().hasChecks()) {
       throw expect.createError("must have none of " + ExpectedBody.KEYS + " for HEAD");
     }
@@ -252,13 +257,6 @@ final class ServiceRequestReader {
         !entry.get("critical").isAbsent() && entry.get("critical").readBoolean(),
         expected,
         Extraction.readExtractions(entry.get("extract")));
-  }
-
-  /** A request is GraphQL by the conventional name of the endpoint, or by the query in its body. */
-  private boolean looksLikeGraphQl(String method, String path, String body) {
-    return (method.equals("POST") || (method.equals("GET") && path.contains("?")))
-        && (GRAPHQL_PATH.matcher(path).lookingAt()
-            || GRAPHQL_BODY.matcher(Placeholders.fillWithDigits(body, valueNames)).find());
   }
 
   private static Map<String, String> readHeaders(Field section) {

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param urls base URLs, over which requests are spread
  * @param warmUp the length of the unrecorded ramp before the measured period
- * @param loginName the request that a client sends when it lacks its values or gets a 401
+ * @param requests the kinds of request that are counted and judged
+ * @param login the request that a client sends when it lacks its values or its credentials are
+ *     rejected. It is among {@code requests} only if it is also a step, or has a share
+ * @param loginPage the target of a redirect that asks for a login; null for the path of {@code
+ *     login}
  * @param redirectOrigins other names of the service; a redirect to one is sent to {@code urls}
  * @param reset the command that runs before each run; empty for none
  * @param verify the command that runs after each run; empty for none
@@ -32,7 +36,8 @@ public record ServiceSpec(
     ServiceKeys keys,
     Duration warmUp,
     List<RequestSpec> requests,
-    @Nullable String loginName,
+    @Nullable RequestSpec login,
+    @Nullable URI loginPage,
     List<URI> redirectOrigins,
     List<String> reset,
     List<String> verify) {
@@ -81,6 +86,11 @@ public record ServiceSpec(
           .toList();
     }
 
+    /** Returns a description such as {@code fare (GET /fares/{key})}. */
+    public String getLabel() {
+      return "%s (%s %s)".formatted(name, method, path);
+    }
+
     RequestSpec withShare(double newShare) {
       return new RequestSpec(
           name, method, path, headers, body, newShare, critical, expected, extractions);
@@ -117,6 +127,13 @@ public record ServiceSpec(
   /** Returns whether a service can run with {@code controls}. */
   public static boolean supportsControls(ControlSet controls) {
     return List.of(CONTROLS, CONTROLS_OFF).contains(controls) || usesProxy(controls);
+  }
+
+  /** Returns {@link #requests}, followed by {@link #login} unless it is among them. */
+  public List<RequestSpec> listAllRequests() {
+    return login == null || requests.contains(login)
+        ? requests
+        : Stream.concat(requests.stream(), Stream.of(login)).toList();
   }
 
   /** Returns the index in {@link #requests} of the first one that is named {@code name}. */

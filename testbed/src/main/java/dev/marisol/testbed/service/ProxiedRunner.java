@@ -86,14 +86,14 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     String prefix = getPathPrefix(service);
     long hostCount =
-        service.requests().stream()
+        service.listAllRequests().stream()
             .filter(
                 request -> request.headers().keySet().stream().anyMatch("host"::equalsIgnoreCase))
             .count();
-    if (hostCount > 0 && hostCount < service.requests().size()) {
+    if (hostCount > 0 && hostCount < service.listAllRequests().size()) {
       throw new ScenarioException(
           "with controls on, either every request or none must have a Host header, got %d of %d"
-              .formatted(hostCount, service.requests().size()));
+              .formatted(hostCount, service.listAllRequests().size()));
     }
     return new ProxySettings(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -108,7 +108,7 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
             /* verifiesCertificates= */ true,
             /* rewritesHost= */ hostCount == 0),
         ProxySettings.Routes.ofCritical(
-            service.requests().stream()
+            service.listAllRequests().stream()
                 .filter(ServiceSpec.RequestSpec::critical)
                 .map(request -> createRoute(request, prefix))
                 .distinct()

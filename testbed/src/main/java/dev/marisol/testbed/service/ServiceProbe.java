@@ -11,8 +11,9 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.load.JourneyScript.Continuation;
 import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.load.ServiceReply;
-import dev.marisol.testbed.load.ServiceRequest;
 import dev.marisol.testbed.load.ServiceSession;
+import dev.marisol.testbed.load.ServiceStep;
+import dev.marisol.testbed.load.StepCaller;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.Journey;
 import dev.marisol.testbed.scenario.Population;
@@ -24,16 +25,16 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.ObjectUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each kind of request and each journey to each URL, so that a service that is down gets no
- * load. Its futures fail with an {@link UnhealthyServiceException} that names a request and what
- * became of it.
+ * Sends each kind of request and each journey of the welcome riders to each URL, so that a service
+ * that is down gets no load. Its futures fail with an {@link UnhealthyServiceException} that names
+ * a request and what became of it.
  */
 final class ServiceProbe {
   private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
@@ -51,7 +52,6 @@ final class ServiceProbe {
 
   private final EventLoop loop;
   private final ServiceSpec service;
-  private final Duration riderTimeout;
   private final List<Sequence> sequences = new ArrayList<>();
   private final ServiceSession.Context sessionContext;
   private final List<Caller> clients;
@@ -63,29 +63,33 @@ final class ServiceProbe {
    * Requests that are sent one after the other.
    *
    * @param population whose first client sends them; null in a scenario without populations
+   * @param riderTimeout that of {@code population}, or else the scenario's
    */
-  private record Sequence(@Nullable Population population, List<RequestTemplate> templates) {}
+  private record Sequence(
+      @Nullable Population population, Duration riderTimeout, List<RequestTemplate> templates) {}
 
-  ServiceProbe(EventLoop loop, Scenario scenario, Duration riderTimeout, List<Caller> clients) {
+  ServiceProbe(EventLoop loop, Scenario scenario, List<Caller> clients) {
     this.loop = loop;
     service = Objects.requireNonNull(scenario.service());
-    this.riderTimeout = riderTimeout;
-    this.clients = clients;
+    this.clients = StepCaller.wrapClients(loop, clients);
     List<RequestTemplate> templates = RequestTemplate.createAll(service);
     sessionContext =
         ServiceSession.Context.create(service, templates, () -> nextId--, loop::nanoTime);
     List<Population> populations = scenario.workload().populations();
     if (populations.isEmpty()) {
-      addSingleRequests(null, templates);
+      addSingleRequests(null, scenario.rider().calls().timeout(), templates);
     }
-    for (Population population : populations) {
+    // A healthy service may refuse its unwelcome riders.
+    for (Population population : populations.stream().filter(each -> !each.unwelcome()).toList()) {
+      Duration riderTimeout = population.rider().calls().timeout();
       Journey journey = population.journey();
       if (journey == null) {
-        addSingleRequests(population, templates);
+        addSingleRequests(population, riderTimeout, templates);
       } else {
         sequences.add(
             new Sequence(
                 population,
+                riderTimeout,
                 journey.steps().stream()
                     .map(step -> templates.get(service.findRequestIndex(step.request())))
                     .toList()));
@@ -93,10 +97,12 @@ final class ServiceProbe {
     }
   }
 
-  private void addSingleRequests(@Nullable Population population, List<RequestTemplate> templates) {
+  private void addSingleRequests(
+      @Nullable Population population, Duration riderTimeout, List<RequestTemplate> templates) {
     templates.stream()
         .filter(template -> template.getSpec().share() > 0)
-        .forEach(template -> sequences.add(new Sequence(population, List.of(template))));
+        .forEach(
+            template -> sequences.add(new Sequence(population, riderTimeout, List.of(template))));
   }
 
   /** Returns a bound on the time that {@link #checkAnswers} or {@link #waitUntilHealthy} takes. */
@@ -107,14 +113,15 @@ final class ServiceProbe {
             * service.urls().size()
             * sequences.stream().mapToInt(sequence -> sequence.templates().size()).sum();
     return FIRST_REQUEST_TIMEOUT
-        .plus(riderTimeout)
+        .plus(
+            sequences.stream().map(Sequence::riderTimeout).reduce(Duration.ZERO, ObjectUtils::max))
         .plus(ROUND_INTERVAL)
         .multipliedBy(attemptCount)
         .plus(HEALTH_TIMEOUT);
   }
 
   CompletableFuture<Void> checkAnswers() {
-    return probeAll(Collections.max(List.of(FIRST_REQUEST_TIMEOUT, riderTimeout)));
+    return probeAll(FIRST_REQUEST_TIMEOUT);
   }
 
   /** Completes after consecutive rounds of probes that were all answered in a rider's timeout. */
@@ -123,7 +130,7 @@ final class ServiceProbe {
   }
 
   private CompletableFuture<Void> probeUntil(long endNanos, int remainingRoundCount) {
-    return probeAll(riderTimeout)
+    return probeAll(Duration.ZERO)
         .thenApply(answered -> remainingRoundCount - 1)
         .exceptionallyCompose(
             failure ->
@@ -150,10 +157,11 @@ final class ServiceProbe {
   }
 
   /** Sends one request at a time, since a healthy service may shed a burst. */
-  private CompletableFuture<Void> probeAll(Duration timeout) {
+  private CompletableFuture<Void> probeAll(Duration minTimeout) {
     CompletableFuture<Void> probes = Futures.getCompleted();
     for (int index = 0; index < clients.size(); index++) {
       for (Sequence sequence : sequences) {
+        Duration timeout = ObjectUtils.max(minTimeout, sequence.riderTimeout());
         Probe probe = new Probe(service.urls().get(index), clients.get(index), sequence, timeout);
         probes = probes.thenCompose(done -> probe.start());
       }
@@ -170,7 +178,7 @@ final class ServiceProbe {
     private ServiceSession session = new ServiceSession(sessionContext);
     private int keyRank;
     private int stepIndex;
-    private ServiceRequest request;
+    private Message request;
     private int attemptCount;
 
     Probe(URI url, Caller client, Sequence sequence, Duration timeout) {
@@ -186,12 +194,13 @@ final class ServiceProbe {
       return result;
     }
 
-    private ServiceRequest createRequest() {
+    private Message createRequest() {
       RequestTemplate template = sequence.templates().get(stepIndex);
       Population population = sequence.population();
       return population == null
           ? template.createRequest(0, nextId--)
-          : session.createRequest(template, keyRank).createAttempt(population.getClientId(0), null);
+          : new ServiceStep.Attempt(
+              session.startStep(template, keyRank), population.getClientId(0), null);
     }
 
     private void sendAttempt() {
@@ -202,28 +211,9 @@ final class ServiceProbe {
     @Override
     public void onReply(Message message) {
       ServiceReply reply = (ServiceReply) message;
-      Continuation continuation =
-          !reply.isAnswer()
-              ? Continuation.FAIL
-              : sequence.population() == null ? Continuation.STOP : session.onAnswer(reply);
-      stepIndex += continuation == Continuation.ADVANCE ? 1 : 0;
-      int lastRank = service.keys().count() - 1;
-      if (continuation == Continuation.STOP
-          && sequence.population() != null
-          && keyRank < lastRank) {
-        // The busiest key may be sold out, which would leave the later steps untried.
-        keyRank = lastRank;
-        stepIndex = 0;
-        session = new ServiceSession(sessionContext);
-        continuation = Continuation.RESEND;
-      }
-      if (continuation == Continuation.STOP || stepIndex == sequence.templates().size()) {
-        result.complete(null);
-      } else if (continuation != Continuation.FAIL) {
-        request = createRequest();
-        attemptCount = 0;
-        sendAttempt();
-      } else if (!reply.isAnswer() && attemptCount < MAX_ATTEMPTS) {
+      if (reply.isAnswer()) {
+        continueSequence(reply);
+      } else if (attemptCount < MAX_ATTEMPTS) {
         loop.schedule(ROUND_INTERVAL.toNanos(), this::sendAttempt);
       } else {
         failProbe(
@@ -231,27 +221,45 @@ final class ServiceProbe {
             ServiceResponse.describeLabel(reply.getLabel())
                 + (reply.bodyProblem().isEmpty() ? "" : ": " + reply.bodyProblem())
                 + describeKey(reply)
-                + describeRedirect(reply)
-                + describeEncoding(reply));
+                + describeRedirect(reply));
       }
     }
 
-    private String describeRedirect(ServiceReply reply) {
-      return sequence.population() != null
-              && HttpStatusClass.REDIRECTION.contains(reply.response().statusCode())
-          ? " (a redirect is followed 10 times, and only to service.url or service.redirect_origins)"
-          : "";
+    private void continueSequence(ServiceReply answer) {
+      boolean isSoldOut =
+          sequence.population() != null && session.finishStep(answer) == Continuation.STOP;
+      int lastRank = service.keys().count() - 1;
+      if (isSoldOut && keyRank < lastRank) {
+        // The busiest key may be sold out, which would leave the later steps untried.
+        keyRank = lastRank;
+        stepIndex = 0;
+        session = new ServiceSession(sessionContext);
+      } else if (isSoldOut || ++stepIndex == sequence.templates().size()) {
+        result.complete(null);
+        return;
+      }
+      request = createRequest();
+      attemptCount = 0;
+      sendAttempt();
     }
 
-    private String describeEncoding(ServiceReply reply) {
-      return reply.response().hasWrongBody() && request.headers().containsKey("accept-encoding")
-          ? " (of the codings in Accept-Encoding, only gzip and deflate are decoded)"
-          : "";
+    private ServiceSpec.RequestSpec getKind() {
+      return sequence.templates().get(stepIndex).getSpec();
+    }
+
+    private String describeRedirect(ServiceReply reply) {
+      if (sequence.population() == null
+          || !HttpStatusClass.REDIRECTION.contains(reply.response().statusCode())) {
+        return "";
+      }
+      return reply.response().defect() == ServiceResponse.Defect.UNAUTHENTICATED
+          ? " (if this redirect to the login page is an answer, list its status in expect.status)"
+          : " (a redirect is followed 10 times, and only to service.url or service.redirect_origins)";
     }
 
     private String describeKey(ServiceReply reply) {
       return reply.response().statusCode() == HttpURLConnection.HTTP_NOT_FOUND
-              && request.kind().path().contains("{key}")
+              && getKind().path().contains("{key}")
           ? " for the key %s (see service.keys.first and service.keys.file)"
               .formatted(service.keys().getValue(keyRank))
           : "";
@@ -282,7 +290,7 @@ final class ServiceProbe {
       result.completeExceptionally(
           new UnhealthyServiceException(
               "the service at %s is %s: %s got %s. No fault was run."
-                  .formatted(url, state, request, outcome),
+                  .formatted(url, state, getKind().getLabel(), outcome),
               false));
     }
   }

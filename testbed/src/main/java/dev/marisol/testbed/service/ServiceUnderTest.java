@@ -114,8 +114,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   }
 
   private ServiceProbe createProbe() {
-    return new ServiceProbe(
-        group.getLoop(), scenario, scenario.rider().calls().timeout(), probeMonitor.getClients());
+    return new ServiceProbe(group.getLoop(), scenario, probeMonitor.getClients());
   }
 
   private Step createCommandStep(String description, Supplier<CompletableFuture<?>> operation) {

@@ -2,6 +2,7 @@ package dev.marisol.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.node.http.HttpServer;
@@ -19,39 +20,46 @@ import dev.marisol.testbed.scenario.ExpectedBody;
 import dev.marisol.testbed.scenario.ExpectedResponse;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceClientsTest {
+  /** Netty keeps stream 1 for an upgrade. */
+  private static final int FIRST_STREAM_ID = 3;
+
+  private final AtomicInteger receivedCount = new AtomicInteger();
   private final NettyEventLoop loop = NettyEventLoop.start("test", PollSchedule.IMMEDIATE);
 
   @AfterEach
@@ -153,19 +161,9 @@ class ServiceClientsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void h2cRequestDoesNotWaitBehindAnotherRidersRequest(boolean timesOut) throws Exception {
-    var address =
-        (InetSocketAddress)
-            Sockets.listen(
-                    loop,
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    this::serveFirstStreamOnly)
-                .get();
     Caller client =
         ServiceClients.createClient(
-            loop,
-            URI.create("http://127.0.0.1:" + address.getPort()),
-            Scenario.Rider.Protocol.H2C,
-            0);
+            loop, startServer(this::serveFirstStreamOnly), Scenario.Rider.Protocol.H2C, 0);
     assertThat(sendRequest(client, "", Duration.ofSeconds(30))).isEqualTo(Outcome.BOOKED);
     CompletableFuture<Outcome> unanswered =
         startRequest(
@@ -205,25 +203,122 @@ class ServiceClientsTest {
             });
   }
 
+  /**
+   * Answers the first stream of each connection with {@code headers}, and the second with a raw
+   * frame and a close.
+   */
+  private Caller createHttp2Client(Http2Headers headers, String frameHex) throws Exception {
+    Consumer<Channel> initializer =
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    Http2FrameCodecBuilder.forServer().build(),
+                    new SimpleChannelInboundHandler<Http2HeadersFrame>() {
+                      @Override
+                      protected void channelRead0(
+                          ChannelHandlerContext context, Http2HeadersFrame request) {
+                        receivedCount.incrementAndGet();
+                        if (request.stream().id() == FIRST_STREAM_ID) {
+                          var unused =
+                              context.writeAndFlush(
+                                  new DefaultHttp2HeadersFrame(headers, true)
+                                      .stream(request.stream()));
+                        } else {
+                          ChannelHandlerContext codecContext =
+                              context.pipeline().context(Http2FrameCodec.class);
+                          var unused =
+                              codecContext
+                                  .writeAndFlush(
+                                      Unpooled.wrappedBuffer(HexFormat.of().parseHex(frameHex)))
+                                  .addListener(
+                                      written -> {
+                                        var unusedClose = codecContext.close();
+                                      });
+                        }
+                      }
+                    });
+    return ServiceClients.createClient(
+        loop, startServer(initializer), Scenario.Rider.Protocol.H2C, 0);
+  }
+
+  @Test
+  void acceptsLargeResponseHeadersOverHttp2() throws Exception {
+    Caller client =
+        createHttp2Client(
+            new DefaultHttp2Headers()
+                .status("200")
+                .add("content-security-policy", "a".repeat(60_000)),
+            "");
+
+    assertThat(sendRequest(client, "", Duration.ofSeconds(30))).isEqualTo(Outcome.BOOKED);
+  }
+
+  /** The frames concern stream 5: GOAWAY with the last stream 3 and 5, and RST_STREAM 7 and 2. */
   @ParameterizedTest
-  @CsvSource({"true, price, true", "false, price, true", "true, fare, false"})
-  void searchesACompressedBody(boolean isGzip, String text, boolean expected) throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    try (OutputStream output =
-        isGzip ? new GZIPOutputStream(body) : new DeflaterOutputStream(body)) {
-      output.write("price ".repeat(20).getBytes(StandardCharsets.UTF_8));
-    }
-    var kind =
-        new ServiceSpec.RequestSpec(
-            "", "GET", "", Map.of(), "", 1, false, expectText(Set.of(), text), Map.of());
+  @CsvSource({
+    "0000080700000000000000000300000000, BOOKED, 3",
+    "0000080700000000000000000500000000, CONNECTION_ERROR, 2",
+    "00000403000000000500000007, BOOKED, 3",
+    "00000403000000000500000002, CONNECTION_ERROR, 2"
+  })
+  void resendsOnlyARequestThatTheServerDeclaresUnprocessed(
+      String frameHex, Outcome expected, int expectedReceivedCount) throws Exception {
+    Caller client = createHttp2Client(new DefaultHttp2Headers().status("200"), frameHex);
+    assertThat(sendRequest(client, "", Duration.ofSeconds(30))).isEqualTo(Outcome.BOOKED);
 
-    ServiceReply reply =
-        new ServiceRequest(
-                kind, 0, "GET", "/", Map.of(), "", kind.expected().body(), SessionRules.NONE)
-            .judgeResponse(
-                URI.create("http://127.0.0.1"), 200, name -> List.of(), body.toByteArray());
+    assertThat(sendRequest(client, "", Duration.ofSeconds(30))).isEqualTo(expected);
+    assertThat(receivedCount).hasValue(expectedReceivedCount);
+  }
 
-    assertThat(reply.isAnswer()).isEqualTo(expected);
+  @Test
+  void keepsABodyOfManyChunksInLinearMemory() throws Exception {
+    int chunkCount = 8000;
+    String response =
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+            + ("80\r\n" + " ".repeat(0x80) + "\r\n").repeat(chunkCount)
+            + "5\r\nprice\r\n0\r\n\r\n";
+    Consumer<Channel> initializer =
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    new SimpleChannelInboundHandler<ByteBuf>() {
+                      @Override
+                      protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+                        var unused =
+                            context.writeAndFlush(
+                                Unpooled.copiedBuffer(response, StandardCharsets.US_ASCII));
+                      }
+                    });
+    Caller client =
+        ServiceClients.createClient(
+            loop,
+            startServer(initializer),
+            Scenario.Rider.Protocol.HTTP1,
+            ExpectedResponse.MAX_BODY_BYTES);
+    long allocatedBefore = readAllocatedBytes();
+
+    assertThat(sendRequest(client, "", Duration.ofSeconds(30), expectText(Set.of(), "price")))
+        .isEqualTo(Outcome.BOOKED);
+
+    // A copy of the body for each chunk takes 4 GB.
+    assertThat(readAllocatedBytes() - allocatedBefore).isLessThan(200_000_000);
+  }
+
+  private long readAllocatedBytes() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return CompletableFuture.supplyAsync(threads::getCurrentThreadAllocatedBytes, loop::execute)
+        .join();
+  }
+
+  private URI startServer(Consumer<Channel> initializer) throws Exception {
+    var address =
+        (InetSocketAddress)
+            Sockets.listen(
+                    loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), initializer)
+                .get();
+    return URI.create("http://127.0.0.1:" + address.getPort());
   }
 
   private static ExpectedResponse expectText(Set<Integer> statusCodes, String text) {

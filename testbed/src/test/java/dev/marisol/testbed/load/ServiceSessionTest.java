@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.marisol.services.protocol.Queued;
-import dev.marisol.testbed.load.JourneyScript.Continuation;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
@@ -21,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays the service's part in journeys, without a network. */
 class ServiceSessionTest {
@@ -49,10 +47,22 @@ class ServiceSessionTest {
   private static final int PAY = 2;
   private static final long CLIENT_ID = 49;
 
+  /** What a response leads to. */
+  private enum Result {
+    ADVANCE,
+    STOP,
+    RESEND,
+    FAIL
+  }
+
   private long nowNanos;
   private Scenario scenario;
   private ServiceRequestFactory factory;
   private JourneyScript.Session session;
+
+  /** The step whose attempt needs a further HTTP request; null between attempts. */
+  private ServiceStep openStep;
+
   private ServiceRequest request;
   private ServiceReply reply;
 
@@ -68,18 +78,22 @@ class ServiceSessionTest {
 
   private void openSession(long clientId) {
     session = factory.openSession(scenario.workload().populations().get(0), clientId);
+    openStep = null;
   }
 
   /** Returns the method and the target of the next request of the step. */
   private String sendRequest(int stepIndex) {
     var step = scenario.workload().populations().get(0).journey().steps().get(stepIndex);
-    var message = session.createRequest(step, new Arrival(0, 0, 7, 0, false, 0, 0));
-    request = (ServiceRequest) factory.addIdentity(message, CLIENT_ID, null);
+    if (openStep == null) {
+      openStep = (ServiceStep) session.createRequest(step, new Arrival(0, 0, 7, 0, false, 0, 0));
+      openStep.startAttempt();
+    }
+    request = openStep.createRequest(CLIENT_ID, null);
     return request.method() + " " + request.getTarget(URL);
   }
 
-  /** Returns null if the response is no answer. Each header is {@code name: value}. */
-  private Continuation sendResponse(int statusCode, String body, String... headers) {
+  /** Each header is {@code name: value}. */
+  private Result sendResponse(int statusCode, String body, String... headers) {
     reply =
         request.judgeResponse(
             URL,
@@ -90,18 +104,22 @@ class ServiceSessionTest {
                     .map(header -> header.substring(name.length() + 2))
                     .toList(),
             body.getBytes(UTF_8));
-    return reply.isAnswer() ? session.onAnswer(reply) : null;
+    if (openStep.onReply(reply)) {
+      return Result.RESEND;
+    }
+    openStep = null;
+    return reply.isAnswer() ? Result.valueOf(session.onAnswer(reply).name()) : Result.FAIL;
   }
 
   private void holdSeat(String holdId) throws IOException {
     sendRequest(HOLD);
     String body = new ObjectMapper().writeValueAsString(Map.of("id", holdId));
-    assertThat(sendResponse(201, body)).isEqualTo(Continuation.ADVANCE);
+    assertThat(sendResponse(201, body)).isEqualTo(Result.ADVANCE);
   }
 
   private void answerLogin(String token) {
     assertThat(sendRequest(PAY)).isEqualTo("POST /api/sessions/3");
-    assertThat(sendResponse(200, "{\"token\": \"" + token + "\"}")).isEqualTo(Continuation.RESEND);
+    assertThat(sendResponse(200, "{\"token\": \"" + token + "\"}")).isEqualTo(Result.RESEND);
   }
 
   @Test
@@ -117,19 +135,18 @@ class ServiceSessionTest {
         .containsEntry("x-user", "u49");
     assertThat(request.toString()).doesNotContain("s3cr3t");
 
-    assertThat(sendResponse(401, "")).isEqualTo(Continuation.RESEND);
+    assertThat(sendResponse(401, "")).isEqualTo(Result.RESEND);
     answerLogin("renewed");
     sendRequest(PAY);
     assertThat(request.headers()).containsEntry("authorization", "Bearer renewed");
-    assertThat(sendResponse(401, "")).isNull();
+    assertThat(sendResponse(401, "")).isEqualTo(Result.FAIL);
 
     sendRequest(PAY);
     assertThat(request.id()).as("the id of a refresh").isEqualTo(id);
-    assertThat(sendResponse(401, "")).isEqualTo(Continuation.RESEND);
+    assertThat(sendResponse(401, "")).isEqualTo(Result.RESEND);
   }
 
   @Test
-  @ExpectedToFail(value = "Only a 401 leads to a login", withExceptions = AssertionError.class)
   void logsInAgainAfterARedirectToTheLogin() throws IOException {
     holdSeat("h1");
     answerLogin("expired");
@@ -141,7 +158,6 @@ class ServiceSessionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a 401 leads to a login", withExceptions = AssertionError.class)
   void logsInAgainAfterAGraphqlErrorThatRejectsTheToken() throws IOException {
     loadScenario(DOCUMENT.withAssignment("service.requests.3.expect={graphql: true}"));
     holdSeat("h1");
@@ -151,6 +167,110 @@ class ServiceSessionTest {
     sendResponse(200, "{\"errors\": [{\"extensions\": {\"code\": \"UNAUTHENTICATED\"}}]}");
 
     assertThat(sendRequest(PAY)).isEqualTo("POST /api/sessions/3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/sign-in, /sign-in?next=%2Forders, true",
+    "/sign-in, https://www.shop.test/sign-in, true",
+    "/sign-in, /sign-in/help, false",
+    "/?page=login, /?next=1&page=login, true",
+    "/?page=login, /?page=receipt, false",
+    "https://sso.test/authorize, https://sso.test/authorize?client=shop, true",
+    "https://sso.test/authorize, /authorize, false"
+  })
+  void takesOnlyTheLoginPageForARejection(String loginPage, String location, boolean expectedLogin)
+      throws IOException {
+    loadScenario(DOCUMENT.withAssignment("service.login_page='" + loginPage + "'"));
+    holdSeat("h1");
+    answerLogin("expired");
+    sendRequest(PAY);
+
+    sendResponse(302, "", "location: " + location);
+
+    assertThat(sendRequest(PAY)).startsWith(expectedLogin ? "POST /api/sessions/3" : "GET ");
+  }
+
+  @Test
+  void neverTakesTheLoginPageForAnAnswer() throws IOException {
+    holdSeat("h1");
+    answerLogin("expired");
+    sendRequest(PAY);
+    sendResponse(302, "", "location: /api/sessions/3");
+    assertThat(reply.response().rejectsOldCredentials()).isTrue();
+    answerLogin("renewed");
+    sendRequest(PAY);
+
+    assertThat(sendResponse(302, "", "location: /api/sessions/3")).isEqualTo(Result.FAIL);
+    assertThat(reply.getLabel()).isEqualTo("302_unauthenticated");
+    assertThat(reply.response().rejectsOldCredentials()).isFalse();
+  }
+
+  @Test
+  void repeatsNoWriteWhoseResultPageFailed() throws IOException {
+    holdSeat("h1");
+    answerLogin("t");
+    sendRequest(PAY);
+    sendResponse(307, "", "location: /leader");
+    sendRequest(PAY);
+    sendResponse(500, "");
+    assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
+
+    sendResponse(303, "", "location: /receipt");
+    sendRequest(PAY);
+    sendResponse(500, "");
+    assertThat(sendRequest(PAY)).isEqualTo("GET /receipt");
+  }
+
+  @Test
+  void matchesCookiesWithThePathThatIsSent() {
+    loadScenario(
+        DOCUMENT.withAssignment("service.requests.0.path='/users/{client_index};v=1/cart'"));
+    sendRequest(BROWSE);
+    sendResponse(
+        200,
+        "",
+        "set-cookie: a=1",
+        "set-cookie: b=2; Path=/café",
+        "set-cookie: c=3; Domain=café; path=/api");
+
+    sendRequest(BROWSE);
+
+    assertThat(request.headers()).containsEntry("cookie", "a=1; c=3");
+  }
+
+  @Test
+  void survivesAnyCookie() {
+    List<String> parts =
+        List.of(
+            "a",
+            "=",
+            ";",
+            ",",
+            " ",
+            "\t",
+            "\"",
+            "é",
+            "\1",
+            "/",
+            "Path",
+            "Domain",
+            "Max-Age",
+            "Expires",
+            "SameSite",
+            "-1");
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      StringBuilder header =
+          new StringBuilder(random.nextBoolean() ? "set-cookie: a=b;" : "set-cookie: ");
+      random.ints(6, 0, parts.size()).forEach(index -> header.append(parts.get(index)));
+      openSession(CLIENT_ID);
+      sendRequest(BROWSE);
+      sendResponse(200, "", header.toString());
+      sendRequest(BROWSE);
+
+      assertThat(request.headers().getOrDefault("cookie", "")).matches("[ -~]*");
+    }
   }
 
   @Test
@@ -238,9 +358,9 @@ class ServiceSessionTest {
   @Test
   void stopsAtAConflictOnlyIfThePurchaseDependsOnTheStep() {
     sendRequest(BROWSE);
-    assertThat(sendResponse(409, "")).isEqualTo(Continuation.ADVANCE);
+    assertThat(sendResponse(409, "")).isEqualTo(Result.ADVANCE);
     sendRequest(HOLD);
-    assertThat(sendResponse(409, "")).isEqualTo(Continuation.STOP);
+    assertThat(sendResponse(409, "")).isEqualTo(Result.STOP);
   }
 
   @ParameterizedTest
@@ -265,13 +385,13 @@ class ServiceSessionTest {
     answerLogin("t");
     sendRequest(PAY);
 
-    Continuation continuation = sendResponse(statusCode, "", "location: " + location);
+    Result result = sendResponse(statusCode, "", "location: " + location);
 
-    assertThat(continuation).isEqualTo(expected == null ? null : Continuation.RESEND);
+    assertThat(result).isEqualTo(expected == null ? Result.FAIL : Result.RESEND);
     if (expected != null) {
       assertThat(sendRequest(PAY)).isEqualTo(expected);
       assertThat(request.body().isEmpty()).isEqualTo(expected.startsWith("GET"));
-      assertThat(sendResponse(200, "")).isEqualTo(Continuation.ADVANCE);
+      assertThat(sendResponse(200, "")).isEqualTo(Result.ADVANCE);
     }
   }
 
@@ -279,10 +399,10 @@ class ServiceSessionTest {
   void failsARedirectLoop() {
     for (int count = 0; count < 10; count++) {
       sendRequest(BROWSE);
-      assertThat(sendResponse(302, "", "location: /loop")).isEqualTo(Continuation.RESEND);
+      assertThat(sendResponse(302, "", "location: /loop")).isEqualTo(Result.RESEND);
     }
     sendRequest(BROWSE);
-    assertThat(sendResponse(302, "", "location: /loop")).isNull();
+    assertThat(sendResponse(302, "", "location: /loop")).isEqualTo(Result.FAIL);
   }
 
   @Test
@@ -319,6 +439,7 @@ class ServiceSessionTest {
     sendResponse(503, "", "retry-after: 2");
     assertThat(factory.findTicket(reply)).isNull();
 
+    sendRequest(BROWSE);
     sendResponse(503, "", "retry-after: 2", "queue-ticket: abc", "queue-wait-ms: 9000");
     assertThat(factory.findTicket(reply))
         .isEqualTo(new Queued("abc", SECONDS.toNanos(9), SECONDS.toNanos(2)));
@@ -339,6 +460,7 @@ class ServiceSessionTest {
           service.requests.2.extract.hold={regex: '('}        | one capturing group
           service.requests.2.extract.hold={}                  | either header or regex
           service.requests.0.name=hold                        | must differ from every other name
+          service.login_page=sign-in                          | must be a URL-encoded path
           service.login=logon                                 | must be one of browse, login
           service.login=pay                                   | needs no extracted value
           """)
@@ -354,7 +476,7 @@ class ServiceSessionTest {
 
     assertThat(singles.resolve().service().requests())
         .map(kind -> kind.share())
-        .containsExactly(0.5, 0.0, 0.5, 0.0);
+        .containsExactly(0.5, 0.5, 0.0);
     assertThatThrownBy(() -> singles.withAssignment("service.requests.3.share=1").resolve())
         .hasMessageContaining("only a journey has {hold}");
   }

@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,10 @@ class ServiceReaderTest {
           path: '/graphql?query=x'                                        | [{}, {"errors": [{}]}]    | GraphQL errors
           path: /, method: POST, body: '{"query":"{ fare { price } }"}'   | {"errors": [{}]}          | GraphQL errors
           path: /, method: POST, body: 'mutation M($a: ID) { buy }'       | {"errors": [{}]}          | GraphQL errors
+          path: /, method: POST, body: '{"query":"# Fares\\n{ fare }"}'    | {"errors": [{}]}          | GraphQL errors
+          path: /, method: POST, body: "# \\"a\\"\\nquery { # b\\n fare }"    | {"errors": [{}]}          | GraphQL errors
+          path: /, method: POST, body: '{"query":"query($a: ID = \\"1\\") { fare }"}' | {"errors": [{}]} | GraphQL errors
+          path: /, method: POST, body: '{"query":"#sale {a}"}'            | {"errors": [{}]}          |
           path: /, expect: {graphql: true}                                | {"errors": [{}]}          | GraphQL errors
           path: /graphql, method: POST                                    | {"errors": []}            |
           path: /graphql, method: POST                                    | {"errors": null}          |
@@ -146,7 +151,10 @@ class ServiceReaderTest {
         createTemplate(ScenarioDocument.parse(scenario.yaml(), "copy"), "t").createRequest(0, 0);
 
     Optional<String> problem =
-        request.expectedBody().findProblem(new ResponseBody(body.getBytes(StandardCharsets.UTF_8)));
+        request
+            .expectedBody()
+            .findProblem(
+                new ResponseBody(body.getBytes(StandardCharsets.UTF_8), name -> List.of()));
 
     if (expectedProblem == null) {
       assertThat(problem).isEmpty();

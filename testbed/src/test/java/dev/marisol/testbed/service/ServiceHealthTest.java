@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.membership.ChainMembership;
@@ -75,8 +76,7 @@ class ServiceHealthTest {
         };
 
     CompletableFuture<Void> answered =
-        new ServiceProbe(loop, DOCUMENT.resolve(), Duration.ofSeconds(1), List.of(client))
-            .checkAnswers();
+        new ServiceProbe(loop, DOCUMENT.resolve(), List.of(client)).checkAnswers();
     world.runFor(SECONDS.toNanos(5));
 
     assertThat(answered).isCompleted();
@@ -98,13 +98,43 @@ class ServiceHealthTest {
         };
 
     CompletableFuture<Void> answered =
-        new ServiceProbe(loop, scenario, Duration.ofSeconds(1), List.of(client)).checkAnswers();
+        new ServiceProbe(loop, scenario, List.of(client)).checkAnswers();
     world.runFor(SECONDS.toNanos(5));
 
     assertThat(answered)
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
         .withMessageContaining("hold (GET /{key}) got status 500");
+  }
+
+  @Test
+  void probesEachWelcomePopulationWithItsOwnTimeout() {
+    Scenario scenario =
+        DOCUMENT
+            .withAssignment(
+                "service.requests=[{name: fare, path: /fare}, {name: scrape, path: /scrape}]")
+            .withAssignment("journeys={look: [{request: fare}], scrape: [{request: scrape}]}")
+            .withAssignment(
+                "populations=[{name: people, share: 0.5, journey: look, rider: {timeout: 5s}}, {name: bots, share: 0.5, journey: scrape, unwelcome: true}]")
+            .resolve();
+    long latencyNanos = SECONDS.toNanos(2);
+    Caller client =
+        (request, context, timeoutNanos, handler) -> {
+          boolean isBot = ((ServiceRequest) request).path().equals("/scrape");
+          ServiceReply reply =
+              new ServiceReply(new ServiceResponse(isBot ? 429 : 200, false), !isBot, "");
+          loop.schedule(
+              Math.min(timeoutNanos, latencyNanos),
+              timeoutNanos < latencyNanos
+                  ? () -> handler.onFailure(CallFailure.TIMEOUT)
+                  : () -> handler.onReply(reply));
+        };
+
+    CompletableFuture<Void> healthy =
+        new ServiceProbe(loop, scenario, List.of(client)).waitUntilHealthy();
+    world.runFor(SECONDS.toNanos(10));
+
+    assertThat(healthy).isCompleted();
   }
 
   /**
