@@ -47,7 +47,7 @@ public record RequestContext(Deadline deadline, Priority priority, boolean isRet
    */
   public static Executor wrapExecutor(Executor executor) {
     return task -> {
-      Supplier<Scope> request = captureRequest();
+      Supplier<Scope> request = captureTask();
       executor.execute(
           () -> {
             try (Scope unused = request.get()) {
@@ -62,9 +62,19 @@ public record RequestContext(Deadline deadline, Priority priority, boolean isRet
    * scope is closed.
    */
   public static Supplier<Scope> captureRequest() {
-    Supplier<Scope> request = nestScopes(getCurrent()::attach, CurrentPermit.capturePermits());
-    ShedRecord record = ShedRecord.getCurrent();
-    return nestScopes(request, () -> ShedRecord.attach(record));
+    return nestScopes(captureContext(), ShedRecord.captureCallback());
+  }
+
+  /**
+   * As {@link #captureRequest}, for one task that is about to be submitted. Call the function once.
+   * Only such a task's connection can shed the request; see {@link ShedRecord}.
+   */
+  public static Supplier<Scope> captureTask() {
+    return nestScopes(captureContext(), ShedRecord.captureTask());
+  }
+
+  private static Supplier<Scope> captureContext() {
+    return nestScopes(getCurrent()::attach, CurrentPermit.capturePermits());
   }
 
   /** Returns a function that opens {@code outer} and then {@code inner}, and closes in reverse. */

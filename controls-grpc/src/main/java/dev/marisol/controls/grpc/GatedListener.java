@@ -5,6 +5,7 @@ import dev.marisol.controls.admission.AdmissionRequest;
 import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -88,8 +89,10 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
 
   private void runHandler(Permit permit) {
     call.setPermit(permit);
-    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit);
+        RequestContext.Scope unusedRecord = ShedRecord.attach(call.shedRecord)) {
       super.onHalfClose();
+      call.shedRecord.markAsynchronous();
     } catch (RuntimeException | Error e) {
       call.releasePermit(Status.Code.UNKNOWN);
       throw e;

@@ -3,6 +3,7 @@ package dev.marisol.controls.grpc;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Releases a call's permit when the service closes it, so that a slow reader holds no worker. A
- * {@link ShedException} that the service reports becomes a shed.
+ * {@link ShedException} that the service reports becomes a shed, or {@code UNKNOWN} if the call may
+ * have had an effect before.
  */
 final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<RequestT, ReplyT> {
+  final ShedRecord shedRecord = ShedRecord.createForExceptions();
   private volatile @Nullable Permit permit;
   private volatile boolean isClosed;
 
@@ -32,6 +35,11 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
       return;
     }
     GrpcHeaders.setValue(trailers, GrpcHeaders.RETRY_PUSHBACK, "-1");
+    shedRecord.recordException(reason);
+    if (shedRecord.isExecuted()) {
+      super.close(Status.UNKNOWN.withDescription("outcome unknown: " + reason.getName()), trailers);
+      return;
+    }
     Status shedStatus =
         reason == ShedReason.DEADLINE_EXPIRED
             ? Status.DEADLINE_EXCEEDED

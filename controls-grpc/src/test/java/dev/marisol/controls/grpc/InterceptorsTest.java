@@ -241,6 +241,7 @@ class InterceptorsTest {
     "fail,NOT_FOUND",
     "throw,UNKNOWN",
     "shed,RESOURCE_EXHAUSTED",
+    "shed-after-call,UNKNOWN",
     "async-shed,RESOURCE_EXHAUSTED"
   })
   void releasesTheWorkerOnEveryOutcome(String request, Status.Code expected) throws Exception {
@@ -807,6 +808,14 @@ class InterceptorsTest {
       case "aborted" -> observer.onError(Status.ABORTED.asException());
       case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
       case "async-shed" -> observer.onError(new ShedException(ShedReason.QUEUE_DELAY));
+      case "shed-after-call" -> {
+        try {
+          new WorkerGate().runCall(() -> request);
+        } catch (InterruptedException interrupt) {
+          throw new IllegalStateException(interrupt);
+        }
+        throw new ShedException(ShedReason.QUEUE_DELAY);
+      }
       case "throw" -> throw new IllegalStateException("planned failure");
       default -> {}
     }

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Passes each request through a {@link WorkerGate}, and makes its {@link RequestContext} current
  * for the rest of the chain. A shed gets the {@link ShedResponder}'s response, as does a {@link
  * ShedException} that the chain throws, and a shed in the request's {@link ShedRecord}, whatever
- * the application answers. A malformed context header gets 400.
+ * the application answers. If the request may have had an effect before that exception, it gets 504
+ * with the code {@code outcome_unknown} instead. A malformed context header gets 400.
  *
  * <p>An asynchronous request holds its worker until it completes, unless it is an event stream. It
  * is admitted once, however often it is dispatched; map the filter to {@code ASYNC} too, so that
@@ -162,9 +163,10 @@ public final class AdmissionFilter extends HttpFilter {
   protected void doFilter(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    if (request.getAttribute(admittedAttribute) instanceof Admission earlier) {
+    if (request.getAttribute(admittedAttribute) instanceof Admission earlier
+        && !isErrorPageOfShed(request)) {
       try (RequestContext.Scope unused = CurrentPermit.attach(earlier.permit())) {
-        runChain(request, response, chain, earlier);
+        runChain(request, gateResponse(request, response, earlier.permit()), chain, earlier);
       }
       return;
     }
@@ -221,6 +223,15 @@ public final class AdmissionFilter extends HttpFilter {
     }
   }
 
+  /** A {@link ShedResponder} may use {@code sendError}, whose page must not be dropped. */
+  private static boolean isErrorPageOfShed(HttpServletRequest request) {
+    if (request.getDispatcherType() != DispatcherType.ERROR) {
+      return false;
+    }
+    ResponseOutcome outcome = ResponseOutcome.find(request);
+    return outcome != null && outcome.record.getReason() != null;
+  }
+
   private boolean trySendWait(
       HttpServletRequest request, HttpServletResponse response, WaitingRoom.@Nullable Wait wait)
       throws IOException {
@@ -240,8 +251,9 @@ public final class AdmissionFilter extends HttpFilter {
     Permit permit = admission.permit();
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
       request.setAttribute(admittedAttribute, admission);
-      AdmittedRequest admitted = new AdmittedRequest(request, response, gate, permit);
-      runChain(admitted, response, chain, admission);
+      HttpServletResponse gated = gateResponse(request, response, permit);
+      AdmittedRequest admitted = new AdmittedRequest(request, gated, gate, permit);
+      runChain(admitted, gated, chain, admission);
       if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
         if (isLongPoll == null && request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
@@ -272,45 +284,53 @@ public final class AdmissionFilter extends HttpFilter {
     }
   }
 
+  /** Returns the response for the rest of the chain, which obeys the request's outcome. */
+  private HttpServletResponse gateResponse(
+      HttpServletRequest request, HttpServletResponse response, Permit permit) {
+    ResponseOutcome outcome = ResponseOutcome.findOrCreate(request, response, shedResponder);
+    return outcome == null || GatedResponse.isGated(response)
+        ? response
+        : new GatedResponse(response, outcome, permit);
+  }
+
   private void runChain(
       HttpServletRequest request,
       HttpServletResponse response,
       FilterChain chain,
       Admission admission)
       throws IOException, ServletException {
-    RequestContext context = admission.context();
-    GatedResponse gated = GatedResponse.findWrapper(response);
-    HttpServletResponse visible = response;
-    if (gated == null) {
-      if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+    ResponseOutcome outcome = ResponseOutcome.find(request);
+    try (RequestContext.Scope unused = admission.context().attach()) {
+      if (outcome == null) {
         // An include cannot set the status, so its shed propagates to the including servlet.
-        try (RequestContext.Scope unused = context.attach()) {
-          chain.doFilter(request, response);
-        }
-        return;
+        chain.doFilter(request, response);
+      } else {
+        runDispatch(request, response, chain, outcome);
       }
-      gated = new GatedResponse(request, response, shedResponder, admission.permit());
-      visible = gated;
     }
-    boolean isOutermost =
-        !gated.isDispatching() && request.getDispatcherType() != DispatcherType.INCLUDE;
-    if (isOutermost) {
-      gated.beginDispatch();
-    }
-    try (RequestContext.Scope unusedContext = context.attach();
-        RequestContext.Scope unusedRecord = ShedRecord.attach(gated.shedRecord)) {
-      chain.doFilter(request, visible);
+  }
+
+  private void runDispatch(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      FilterChain chain,
+      ResponseOutcome outcome)
+      throws IOException, ServletException {
+    boolean isOutermost = outcome.tryBeginDispatch(request.getDispatcherType());
+    try (RequestContext.Scope unused = ShedRecord.attach(outcome.record)) {
+      chain.doFilter(request, response);
     } catch (IOException | ServletException | RuntimeException e) {
+      // Only the outermost filter confirms a provisional shed, which an outer servlet may clear.
       boolean isAnswered =
-          gated.shedRecord.getReason() != null
-              ? isOutermost
-              : shedResponder.tryReplaceResponse(request, response, e);
+          (isOutermost && outcome.isReplaced())
+              || (outcome.record.getReason() == null
+                  && shedResponder.tryReplaceResponse(request, response, e));
       if (!isAnswered) {
         throw e;
       }
     } finally {
       if (isOutermost) {
-        gated.endDispatch();
+        outcome.endDispatch();
       }
     }
   }

@@ -26,6 +26,7 @@ final class AdmittedRequest extends PausingRequest implements AsyncListener {
 
   private final WorkerGate gate;
   private final HttpServletResponse response;
+  private final @Nullable ResponseOutcome outcome;
   private final IdentityHashMap<AsyncContext, AsyncContext> proxies = new IdentityHashMap<>(2);
   private volatile boolean isAbandoned;
   private volatile boolean isComplete;
@@ -35,16 +36,17 @@ final class AdmittedRequest extends PausingRequest implements AsyncListener {
       HttpServletRequest request, HttpServletResponse response, WorkerGate gate, Permit permit) {
     super(request, permit);
     this.response = response;
+    this.outcome = ResponseOutcome.find(request);
     this.gate = gate;
   }
 
-  /** Releases the permit. A 5xx is a failure, and a 429 did none of the request's work. */
+  /** Releases the permit. A shed or a 429 is no sample of the work, and a 5xx is a failure. */
   void releasePermit() {
     int status = response.getStatus();
-    if (status >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
-      permit.closeAsFailure();
-    } else if (status == TOO_MANY_REQUESTS) {
+    if (status == TOO_MANY_REQUESTS || (outcome != null && outcome.record.getReason() != null)) {
       permit.discard();
+    } else if (status >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
+      permit.closeAsFailure();
     } else {
       permit.close();
     }
@@ -52,12 +54,19 @@ final class AdmittedRequest extends PausingRequest implements AsyncListener {
 
   @Override
   public AsyncContext startAsync() {
-    return wrapContext(super.startAsync());
+    return beginCycle(super.startAsync());
   }
 
   @Override
   public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
-    return wrapContext(super.startAsync(request, response));
+    return beginCycle(super.startAsync(request, response));
+  }
+
+  private AsyncContext beginCycle(AsyncContext context) {
+    if (outcome != null) {
+      outcome.record.markAsynchronous();
+    }
+    return wrapContext(context);
   }
 
   @Override
@@ -109,7 +118,7 @@ final class AdmittedRequest extends PausingRequest implements AsyncListener {
         target ->
             ReleasingProxy.create(
                 AsyncContext.class,
-                target,
+                outcome == null ? target : new GatedAsyncContext(target, response, outcome),
                 permit,
                 methodName -> isComplete,
                 argument ->

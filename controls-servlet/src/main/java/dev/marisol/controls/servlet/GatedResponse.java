@@ -1,30 +1,24 @@
 package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.admission.Permit;
-import dev.marisol.controls.admission.ShedException;
-import dev.marisol.controls.admission.ShedReason;
-import dev.marisol.controls.admission.ShedRecord;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.Cookie;
-import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The response that the application sees. Once the request's {@link ShedRecord} holds a shed, it
- * drops the application's status, headers and body, which describe an error that did not happen,
- * and sends the shed instead. It also pauses the permit during each write, which may wait for the
- * client.
+ * The response that the application sees. Once its {@link ResponseOutcome} replaces it, it drops
+ * the application's status, headers and body, which describe an error that did not happen. After a
+ * status or any output, no connection of the request is shed. It also pauses the permit during each
+ * write, which may wait for the client.
  */
 final class GatedResponse extends HttpServletResponseWrapper {
   /** A call of the container's response. */
@@ -33,99 +27,52 @@ final class GatedResponse extends HttpServletResponseWrapper {
     void write() throws IOException;
   }
 
-  final ShedRecord shedRecord = new ShedRecord();
-  private final HttpServletRequest request;
+  private final ResponseOutcome outcome;
 
-  /** Not {@link #getResponse}, which a container replaces during an include. */
-  private final HttpServletResponse original;
+  /** Null if an outer wrapper pauses the permit. */
+  private final @Nullable Permit permit;
 
-  private final ShedResponder responder;
-  private final Permit permit;
-  private final AtomicBoolean isShedSent = new AtomicBoolean();
-  private volatile boolean isDispatching;
   private @Nullable GatedStream stream;
   private @Nullable GatedWriter writer;
 
-  GatedResponse(
-      HttpServletRequest request,
-      HttpServletResponse response,
-      ShedResponder responder,
-      Permit permit) {
+  GatedResponse(HttpServletResponse response, ResponseOutcome outcome, @Nullable Permit permit) {
     super(response);
-    this.request = request;
-    this.original = response;
-    this.responder = responder;
+    this.outcome = outcome;
     this.permit = permit;
   }
 
-  /** Returns the wrapper that an outer filter or an earlier dispatch added to {@code response}. */
-  static @Nullable GatedResponse findWrapper(ServletResponse response) {
-    if (response instanceof GatedResponse gated) {
-      return gated;
-    }
-    return response instanceof ServletResponseWrapper wrapper
-        ? findWrapper(wrapper.getResponse())
-        : null;
-  }
-
-  /** Returns whether a dispatch of the request is inside the outermost filter. */
-  boolean isDispatching() {
-    return isDispatching;
-  }
-
-  void beginDispatch() {
-    isDispatching = true;
-  }
-
-  /** Sends the recorded shed, if there is one. */
-  void endDispatch() {
-    isDispatching = false;
-    var unused = isShed();
-  }
-
-  /**
-   * Returns whether the request is shed. Outside a dispatch it also sends the shed, because an
-   * asynchronous request may complete without passing the filter again.
-   */
-  private boolean isShed() {
-    ShedReason reason = shedRecord.getReason();
-    if (reason != null && !isDispatching && !isShedSent.getAndSet(true)) {
-      if (original.isCommitted()) {
-        // The application bypassed this wrapper. The exception aborts its incomplete response.
-        throw new ShedException(reason);
-      }
-      try {
-        ProblemWriter.discardBody(original);
-        responder.sendResponse(request, original, reason);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    return reason != null || isShedSent.get();
+  /** Returns whether an outer filter or an earlier dispatch has wrapped {@code response}. */
+  static boolean isGated(ServletResponse response) {
+    return response instanceof GatedResponse
+        || (response instanceof ServletResponseWrapper wrapper && isGated(wrapper.getResponse()));
   }
 
   private void changeHead(Runnable change) {
-    if (!isShed()) {
+    if (!outcome.isReplaced()) {
       change.run();
     }
   }
 
   private void writeOutput(Output output) throws IOException {
-    if (!isShed()) {
-      permit.pause();
-      try {
-        output.write();
-      } finally {
-        permit.resume();
-      }
-      if (original.isCommitted()) {
-        shedRecord.markResponseCommitted();
-      }
+    outcome.record.markResponseCommitted();
+    if (outcome.isReplaced()) {
+      return;
+    }
+    if (permit == null) {
+      output.write();
+      return;
+    }
+    permit.pause();
+    try {
+      output.write();
+    } finally {
+      permit.resume();
     }
   }
 
   @Override
   public void setStatus(int status) {
+    outcome.record.markResponseCommitted();
     changeHead(() -> super.setStatus(status));
   }
 
@@ -211,7 +158,8 @@ final class GatedResponse extends HttpServletResponseWrapper {
 
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
-    OutputStream target = isShed() ? OutputStream.nullOutputStream() : super.getOutputStream();
+    OutputStream target =
+        outcome.isReplaced() ? OutputStream.nullOutputStream() : super.getOutputStream();
     if (stream == null || stream.target != target) {
       stream = new GatedStream(target);
     }
@@ -220,7 +168,7 @@ final class GatedResponse extends HttpServletResponseWrapper {
 
   @Override
   public PrintWriter getWriter() throws IOException {
-    if (isShed()) {
+    if (outcome.isReplaced()) {
       return new PrintWriter(Writer.nullWriter());
     }
     PrintWriter target = super.getWriter();
@@ -305,7 +253,7 @@ final class GatedResponse extends HttpServletResponseWrapper {
     /** The container's writer keeps the error of a client that has disconnected. */
     @Override
     public boolean checkError() {
-      return super.checkError() || (!isShed() && target.checkError());
+      return super.checkError() || (!outcome.isReplaced() && target.checkError());
     }
   }
 }

@@ -37,7 +37,8 @@ public interface ShedResponder {
   }
 
   /**
-   * Replaces what a handler has written with the shed response, and returns true. Returns false if
+   * Replaces what a handler has written with the shed response, and returns true. Behind an {@link
+   * AdmissionFilter}, a request that may have had an effect gets 504 instead. Returns false if
    * {@code failure} was not caused by a {@link ShedException}, {@code response} is committed, or
    * {@code request} is an include, which cannot set the status.
    */
@@ -50,8 +51,13 @@ public interface ShedResponder {
         || request.getDispatcherType() == DispatcherType.INCLUDE) {
       return false;
     }
-    ProblemWriter.discardBody(response);
-    sendResponse(request, response, reason);
-    return true;
+    ResponseOutcome outcome = ResponseOutcome.find(request);
+    if (outcome == null) {
+      ProblemWriter.discardBody(response);
+      sendResponse(request, response, reason);
+      return true;
+    }
+    outcome.record.recordException(reason);
+    return outcome.isReplaced();
   }
 }

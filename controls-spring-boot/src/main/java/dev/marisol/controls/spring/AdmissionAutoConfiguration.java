@@ -4,6 +4,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.micrometer.AdmissionMetrics;
 import dev.marisol.controls.servlet.AdmissionFilter;
+import dev.marisol.controls.servlet.CompletionFilter;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletContext;
@@ -38,6 +39,9 @@ public final class AdmissionAutoConfiguration {
 
   /** After Spring's observation filter, so that sheds are in its metrics, and before security. */
   private static final int FILTER_ORDER = Ordered.HIGHEST_PRECEDENCE + 10;
+
+  /** Directly after Spring Session's filter, whose default order is 50 above the highest. */
+  private static final int COMPLETION_FILTER_ORDER = Ordered.HIGHEST_PRECEDENCE + 51;
 
   @Bean(GATE_BEAN)
   @ConditionalOnMissingBean(name = GATE_BEAN)
@@ -96,6 +100,20 @@ public final class AdmissionAutoConfiguration {
     registration.setOrder(FILTER_ORDER);
     registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
     return registration;
+  }
+
+  @Bean
+  FilterRegistrationBean<CompletionFilter> admissionCompletionFilterRegistration() {
+    var registration = new FilterRegistrationBean<>(new CompletionFilter());
+    registration.setName("admissionCompletionFilter");
+    registration.setOrder(COMPLETION_FILTER_ORDER);
+    registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
+    return registration;
+  }
+
+  @Bean
+  CompletionInterceptor admissionCompletionInterceptor() {
+    return new CompletionInterceptor();
   }
 
   @Bean

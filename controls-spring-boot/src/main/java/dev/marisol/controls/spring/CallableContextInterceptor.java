@@ -42,7 +42,7 @@ final class CallableContextInterceptor implements CallableProcessingInterceptor,
         AdmissionFilter.BLOCKING_WORK_ATTRIBUTE, end, RequestAttributes.SCOPE_REQUEST);
     request.setAttribute(
         CONTEXT_ATTRIBUTE,
-        new CapturedRequest(RequestContext.captureRequest(), new AtomicBoolean(), end),
+        new CapturedRequest(RequestContext.captureTask(), new AtomicBoolean(), end),
         RequestAttributes.SCOPE_REQUEST);
   }
 

@@ -23,7 +23,7 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       @Nullable Object handler,
       Exception failure) {
     ShedRecord record = ShedRecord.getCurrent();
-    if (record != null && record.getReason() != null) {
+    if (record != null && record.confirmShed() != null) {
       // The admission filter writes the response.
       return new ModelAndView();
     }

@@ -105,6 +105,12 @@ class HiddenShedTest {
     void writePage(HttpServletRequest request, HttpServletResponse response)
         throws ServletException, IOException {
       response.getOutputStream().print("page of ");
+      includeFragment(request, response);
+    }
+
+    @GetMapping("/frame")
+    void includeFragment(HttpServletRequest request, HttpServletResponse response)
+        throws ServletException, IOException {
       request.getRequestDispatcher("/fragment").include(request, response);
     }
 
@@ -239,6 +245,7 @@ class HiddenShedTest {
     "/record?train=night&seatCount=x, 1 errors",
     "/bean?train=night, 0 errors",
     "/page?train=night, page of night",
+    "/page?train=shed, page of shed",
     "/page, an error",
     "/export?train=night, export of night",
     "/fragment?train=night&token=valid, night"
@@ -285,7 +292,7 @@ class HiddenShedTest {
 
   @Test
   void shedInAnIncludedControllerReplacesTheWholePage() throws Exception {
-    assertShed("/page?train=shed");
+    assertShed("/frame?train=shed");
   }
 
   @Test

@@ -12,8 +12,8 @@ import javax.sql.DataSource;
 /**
  * A connection pool behind a {@link WorkerGate}. Requests that need no connection are not delayed
  * by those that do. {@code getConnection} throws {@link ShedException} if refused. A thread that
- * already has a connection needs no second permit. Of a request with a {@link ShedRecord}, only the
- * first connection can be shed. Thread-safe.
+ * already has a connection needs no second permit. A request's {@link ShedRecord} decides whether a
+ * refusal sheds it. Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
   private static final RequestContext UNSHEDDABLE_CONTEXT =
@@ -60,21 +60,30 @@ public final class GatedDataSource implements DataSource {
     if (record == null) {
       return gate.acquireOrThrow();
     }
-    ShedReason earlierReason = record.getReason();
-    if (earlierReason != null) {
-      throw new ShedException(earlierReason);
-    }
-    RequestContext context = RequestContext.getCurrent();
-    boolean mustComplete = !record.isSheddable(gate) && !context.priority().equals(Priority.EXEMPT);
-    Permit permit = gate.acquire(mustComplete ? UNSHEDDABLE_CONTEXT : context);
-    ShedReason reason = record.recordDecision(gate, permit.getShedReason());
-    if (reason != null) {
-      permit.discard();
-      throw new ShedException(reason);
-    }
+    record.checkNotShed();
+    Permit permit = acquireForRequest(record);
+    record.admitOrThrow(permit);
+    record.markConnected();
     // If the gate refused a request that must complete, that request waits in the pool instead.
     CurrentPermit.recordPermit(permit);
     return permit;
+  }
+
+  private Permit acquireForRequest(ShedRecord record) throws InterruptedException {
+    RequestContext context = RequestContext.getCurrent();
+    if (record.isSheddable() || context.priority().equals(Priority.EXEMPT)) {
+      Permit permit = gate.acquire(context);
+      ShedReason refusal = permit.getShedReason();
+      if (refusal == null) {
+        return permit;
+      }
+      record.recordRefusal(refusal);
+    }
+    // This gate cannot limit requests whose first connection it must not shed. Their wait counts
+    // as load at the adapter's gate, which then sheds them before they start.
+    return record.hasConnection()
+        ? gate.acquire(UNSHEDDABLE_CONTEXT)
+        : gate.acquireWithoutPause(UNSHEDDABLE_CONTEXT);
   }
 
   @Override

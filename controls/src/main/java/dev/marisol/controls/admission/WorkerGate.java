@@ -112,6 +112,13 @@ public final class WorkerGate implements AdmissionStatistics {
     return permit;
   }
 
+  /** As {@link #acquire(RequestContext)}, but the request's other permits keep running. */
+  Permit acquireWithoutPause(RequestContext context) throws InterruptedException {
+    try (RequestContext.Scope unused = CurrentPermit.lendFromInlineSubmitters()) {
+      return awaitDecision(acquireAsync(context));
+    }
+  }
+
   /**
    * Returns a started permit or a refusal, or null if the request would have to wait. It has then
    * not been counted, so pass it to {@link #acquireAsync(AdmissionRequest)}. This is the entry for
@@ -166,11 +173,16 @@ public final class WorkerGate implements AdmissionStatistics {
   /**
    * Runs {@code call} under a permit for the current {@link RequestContext}. The call counts as a
    * failure if the class name of its exception, or of a cause, ends in {@code TimeoutException}.
+   * Once a call has started, the current request is no longer answered as shed.
    *
    * @throws ShedException if refused, in which case {@code call} did not run
    */
   public <T, E extends Exception> T runCall(Call<T, E> call) throws E, InterruptedException {
     Permit permit = acquireOrThrow();
+    ShedRecord record = ShedRecord.getCurrent();
+    if (record != null) {
+      record.admitOrThrow(permit);
+    }
     try {
       return call.call();
     } catch (Exception failure) {
