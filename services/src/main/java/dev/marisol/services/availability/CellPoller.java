@@ -18,6 +18,7 @@ import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +26,9 @@ import java.util.TreeMap;
 /**
  * Keeps a node's feeds of one cell's shards current, at a rate that load does not change. A relay
  * polls the shards' leaders, and any other node polls a relay. While a feed lags, the node tries
- * the relays in turn, and the store as often as the {@link FeedPlan} allows.
+ * the relays in turn, and the store as often as the {@link FeedPlan} allows. A relay leaves out a
+ * shard that it cannot continue. If no source has continued it for a whole round, the node skips to
+ * the latest sales.
  *
  * <p>A poll is a linearizable read, and proves freshness as of when it was sent. A pushed heartbeat
  * could wait in a socket buffer through a pause, and so would prove nothing.
@@ -51,6 +54,10 @@ final class CellPoller {
   private final int endShard;
   private final Map<Integer, RpcClient> relaysByNode = new TreeMap<>();
   private final boolean[] isShardUnanswered;
+
+  /** By shard, how many replies of relays have left it out since its feed was last on time. */
+  private final int[] omissionCounts;
+
   private FeedPlan plan;
   private boolean isRelayUnanswered;
   private boolean isStopped;
@@ -68,6 +75,7 @@ final class CellPoller {
     this.endShard = endShard;
     this.plan = plan;
     this.isShardUnanswered = new boolean[endShard];
+    this.omissionCounts = new int[endShard];
   }
 
   void start() {
@@ -115,6 +123,9 @@ final class CellPoller {
       ChangeFeed feed = feeds.getFeed(shard);
       boolean isShardLagging = !feed.isCurrent(nowNanos, plan.maxLagNanos());
       isLagging |= isShardLagging;
+      if (!isShardLagging) {
+        omissionCounts[shard] = 0;
+      }
       if (plan.isRelay() || (isShardLagging && isDirectDue)) {
         pollShard(
             shard, feed.getVersion(), isRegular ? RequestContext.DEFAULT : EXTRA_POLL_CONTEXT);
@@ -136,14 +147,24 @@ final class CellPoller {
     sendPoll(
         relaysByNode.computeIfAbsent(
             plan.otherRelays().get(relayIndex), relay -> new RpcClient(node.environment(), relay)),
-        feeds.createPoll(firstShard, endShard),
+        feeds.createPoll(
+            firstShard, endShard, shard -> omissionCounts[shard] >= plan.countPollsPerRound()),
         RequestContext.DEFAULT,
         reply -> {
           if (reply instanceof RelayedChanges changes) {
             isRelayUnanswered = false;
             feeds.applyReply(changes);
+            countOmissions(changes);
           }
         });
+  }
+
+  private void countOmissions(RelayedChanges reply) {
+    BitSet includedShards = new BitSet();
+    reply.shards().forEach(relayed -> includedShards.set(relayed.shard()));
+    for (int shard = firstShard; shard < endShard; shard++) {
+      omissionCounts[shard] += includedShards.get(shard) ? 0 : 1;
+    }
   }
 
   private void pollShard(int shard, long version, RequestContext context) {

@@ -5,10 +5,13 @@ import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
 import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A node's copy of every shard's change feed, which all its caches share. A feed that the node does
@@ -34,11 +37,18 @@ public final class ChangeFeeds {
     listeners.add(listener);
   }
 
-  /** Returns a poll for the shards from {@code firstShard} up to {@code endShard}. */
-  PollRelay createPoll(int firstShard, int endShard) {
+  /**
+   * Returns a poll for the shards from {@code firstShard} up to {@code endShard}.
+   *
+   * @param acceptsGap whether a shard may skip to the relay's latest sales, which voids its entries
+   */
+  PollRelay createPoll(int firstShard, int endShard, IntPredicate acceptsGap) {
     return new PollRelay(
         firstShard,
-        Arrays.stream(feeds, firstShard, endShard).map(ChangeFeed::getVersion).toList());
+        IntStream.range(firstShard, endShard)
+            .mapToObj(
+                shard -> acceptsGap.test(shard) ? PollChanges.LATEST : feeds[shard].getVersion())
+            .toList());
   }
 
   /** Leaves shards out once the reply has {@link Changes#MAX_SALES}; the next poll gets them. */

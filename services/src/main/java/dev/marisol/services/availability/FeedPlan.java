@@ -71,6 +71,14 @@ record FeedPlan(
         DIRECT_INTERVAL_NANOS_PER_NODE * tierSize);
   }
 
+  /**
+   * Returns how many polls of a lagging node try each of its sources: every relay, and the store in
+   * one of its time slots.
+   */
+  long countPollsPerRound() {
+    return otherRelays.size() + (mayPollStore ? directIntervalNanos / lagIntervalNanos + 1 : 0);
+  }
+
   static long getRelayIntervalNanos(long maxStalenessNanos) {
     return maxStalenessNanos / 8;
   }

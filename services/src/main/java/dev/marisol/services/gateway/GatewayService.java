@@ -156,9 +156,22 @@ public final class GatewayService implements Service, CacheHolder {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
+    // A switch of controls ends this service's timers once the pool counts no request.
+    controls.pool().recordRequest();
     if (request instanceof RiderRequest riderRequest) {
       handleRiderRequest(riderRequest, context, responder);
-    } else if (request instanceof ReadCapacity) {
+    } else {
+      handleStatusRequest(request, reply -> finishRequest(responder, reply));
+    }
+  }
+
+  private void finishRequest(Responder responder, Message reply) {
+    responder.reply(reply);
+    controls.pool().recordReply();
+  }
+
+  private void handleStatusRequest(Message request, Responder responder) {
+    if (request instanceof ReadCapacity) {
       advertiser.readCapacity(responder);
     } else if (request instanceof SurveyCells cells) {
       advertiser.surveyCells(cells, responder);
@@ -221,7 +234,7 @@ public final class GatewayService implements Service, CacheHolder {
       retryRanker.recordReply(loadPriority(), plainReply);
       countReply(plainReply, getStartNanos());
       openRequests.release(this);
-      responder.reply(riderReply);
+      finishRequest(responder, riderReply);
     }
   }
 

@@ -55,11 +55,15 @@ public abstract class ConcurrencyPool {
     }
   }
 
-  final void recordRequest() {
+  /**
+   * Counts a request as held until {@link #recordReply}. {@link #wrap} does so for its own handler,
+   * so a service calls this for the time that a request spends outside that handler.
+   */
+  public final void recordRequest() {
     openRequestCount++;
   }
 
-  final void recordReply() {
+  public final void recordReply() {
     Runnable task = idleTask;
     if (--openRequestCount == 0 && task != null) {
       idleTask = null;

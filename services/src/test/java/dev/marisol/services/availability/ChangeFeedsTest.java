@@ -47,7 +47,8 @@ class ChangeFeedsTest {
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
         RelayedChanges reply =
-            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll(0, 1));
+            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(
+                node.createPoll(0, 1, shard -> random.nextInt(8) == 0));
         replies.add(() -> node.applyReply(reply));
       } else if (action == 23) {
         nodes[random.nextInt(SUBSCRIBER_COUNT)] = createCheckedFeeds(ledger);
