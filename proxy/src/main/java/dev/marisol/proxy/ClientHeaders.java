@@ -2,7 +2,6 @@ package dev.marisol.proxy;
 
 import dev.marisol.controls.fairness.ClientIdentity;
 import dev.marisol.controls.fairness.TicketHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,18 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads a client's identity and ticket from the headers of a {@link ClientRequest}. */
 record ClientHeaders(HttpHeaders headers) {
   long readClientId(ClientIdentity identity) {
-    return identity.readClientId(this::findValue, getAddress());
+    return identity.readClientId(headers::getAll, getAddress());
   }
 
   @Nullable String readTicket() {
-    return TicketHeaders.readTicket(this::findValue);
-  }
-
-  /** A request may have several {@code Cookie} lines. */
-  @Nullable String findValue(String name) {
-    return HttpHeaderNames.COOKIE.contentEqualsIgnoreCase(name)
-        ? String.join("; ", headers.getAll(HttpHeaderNames.COOKIE))
-        : headers.get(name);
+    return TicketHeaders.readTicket(headers::getAll);
   }
 
   /**

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An optional method and a path pattern, such as {@code POST /holds/**}. A segment that is {@code
  * *} or has a <code>{name}</code> matches any one segment, and a final {@code **} matches any
- * number. The query and a trailing slash are ignored. Immutable.
+ * number. The query and a trailing slash are ignored, and a route of GET also matches HEAD.
+ * Immutable.
  *
  * @param method null for any method
  */
@@ -50,7 +51,9 @@ public record RoutePattern(@Nullable HttpMethod method, List<String> segments) {
 
   /** Returns whether the request matches, given that its path is {@code target[0, pathEnd)}. */
   boolean matchesRequest(HttpMethod requestMethod, String target, int pathEnd) {
-    if (method != null && !method.equals(requestMethod)) {
+    if (method != null
+        && !method.equals(requestMethod)
+        && !(method.equals(HttpMethod.GET) && requestMethod.equals(HttpMethod.HEAD))) {
       return false;
     }
     int start = 1;

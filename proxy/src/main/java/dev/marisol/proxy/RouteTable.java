@@ -2,7 +2,9 @@ package dev.marisol.proxy;
 
 import dev.marisol.controls.Priority;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -16,6 +18,13 @@ final class RouteTable {
 
   /** A segment that a server may resolve to the parent directory. */
   private static final Pattern PARENT_SEGMENT = Pattern.compile("(?i)(/|\\\\|%2f|%5c)(\\.|%2e){2}");
+
+  /** Without one of these, a path has only one spelling. */
+  private static final Pattern IRREGULAR_SYNTAX = Pattern.compile("[%;]|/[/.]");
+
+  /** The percent-encoding of a letter, a digit, or one of {@code -._~} (RFC 3986, 2.3). */
+  private static final Pattern ENCODED_UNRESERVED =
+      Pattern.compile("(?i)%(2[de]|3[0-9]|[46][1-9a-f]|[57][0-9a]|5f|7e)");
 
   /**
    * How a request is treated.
@@ -40,6 +49,7 @@ final class RouteTable {
   private record Rule(RoutePattern pattern, Kind kind, RouteMetrics route) {}
 
   private final List<Rule> rules = new ArrayList<>();
+  private final List<Rule> backgroundRules;
   private final RouteTree learnedRoutes;
   private final RouteMetrics otherRoute;
 
@@ -54,6 +64,7 @@ final class RouteTable {
     addRules.accept(Kind.BACKGROUND, routes.background());
     addRules.accept(Kind.LONG_POLL, routes.longPoll());
     addRules.accept(Kind.COALESCED, routes.coalesced());
+    backgroundRules = rules.stream().filter(rule -> rule.kind == Kind.BACKGROUND).toList();
     learnedRoutes = new RouteTree(routeFactory);
     otherRoute = routeFactory.apply(OTHER_ROUTE);
   }
@@ -73,6 +84,11 @@ final class RouteTable {
         isCoalesced |= rule.kind == Kind.COALESCED;
       }
     }
+    Rule evadedRule = priority == null ? findEvadedRule(method, target, pathEnd) : null;
+    if (evadedRule != null) {
+      route = evadedRule.route;
+      priority = Priority.BACKGROUND;
+    }
     if (route == null) {
       route = learnedRoutes.findRoute(method, target, pathEnd);
     }
@@ -87,6 +103,41 @@ final class RouteTable {
   /** Learns the route of a request that the upstream has recognized. */
   void learnRoute(HttpMethod method, String target) {
     learnedRoutes.addRoute(method, target, findPathEnd(target));
+  }
+
+  /**
+   * {@code /a/../export} and {@code //%65xport} must not escape the background route {@code
+   * /export}.
+   */
+  private @Nullable Rule findEvadedRule(HttpMethod method, String target, int pathEnd) {
+    if (backgroundRules.isEmpty() || !IRREGULAR_SYNTAX.matcher(target).region(0, pathEnd).find()) {
+      return null;
+    }
+    String path = resolvePath(target.substring(0, pathEnd));
+    return backgroundRules.stream()
+        .filter(rule -> rule.pattern.matchesRequest(method, path, path.length()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns {@code path} as a server resolves it: without parameters, and dot or empty segments.
+   */
+  private static String resolvePath(String path) {
+    String decoded =
+        ENCODED_UNRESERVED
+            .matcher(path)
+            .replaceAll(match -> Character.toString(Integer.parseInt(match.group(1), 16)));
+    Deque<String> segments = new ArrayDeque<>();
+    for (String segment : decoded.split("/", -1)) {
+      String name = segment.split(";", 2)[0];
+      switch (name) {
+        case "", "." -> {}
+        case ".." -> segments.pollLast();
+        default -> segments.add(name);
+      }
+    }
+    return "/" + String.join("/", segments);
   }
 
   private static @Nullable Priority findPriority(Kind kind) {

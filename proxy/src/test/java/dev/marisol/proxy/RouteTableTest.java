@@ -7,6 +7,7 @@ import dev.marisol.controls.Priority;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,12 +35,38 @@ class RouteTableTest {
     "/holds/{id}/pay, PUT, /holds/1/pay/, true",
     "/holds/*, GET, /holds/1/pay, false",
     "/holds/*, GET, /holds?a/b, false",
+    "GET /fares, HEAD, /fares, true",
+    "HEAD /fares, GET, /fares, false",
     "/, GET, /?a, true",
     "/, GET, /a, false"
   })
   void matchesDeclaredRoutes(String pattern, String method, String target, boolean expected) {
     assertThat(createTable(pattern).matchRequest(HttpMethod.valueOf(method), target).priority())
         .isEqualTo(expected ? Priority.CRITICAL : Priority.NORMAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/a/../export/1, true",
+    "/a/%2e%2E/export/1, true",
+    "//export/./1, true",
+    "/%65xport;v=1/1?a=/.., true",
+    "/export%2F1, false",
+    "/a/./export/1, false"
+  })
+  void otherSpellingOfABackgroundRouteIsBackground(String target, boolean expected) {
+    RouteTable table =
+        new RouteTable(
+            new ProxySettings.Routes(
+                List.of(),
+                List.of(),
+                List.of(RoutePattern.parse("/export/*")),
+                List.of(),
+                List.of()),
+            new ProxyMetrics()::createRoute);
+
+    assertThat(table.matchRequest(HttpMethod.GET, target).priority())
+        .isEqualTo(expected ? Priority.BACKGROUND : Priority.NORMAL);
   }
 
   @ParameterizedTest

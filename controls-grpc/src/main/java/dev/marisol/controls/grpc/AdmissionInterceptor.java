@@ -102,7 +102,7 @@ public final class AdmissionInterceptor implements ServerInterceptor {
       long clientId =
           fairness
               .identity()
-              .readClientId(name -> GrpcHeaders.getValue(headers, name), getAddress(call));
+              .readClientId(name -> GrpcHeaders.listValues(headers, name), getAddress(call));
       context = context.withPriority(fairness.ranker().rankRequest(clientId, context.priority()));
       observedCall = reportSheds(call, fairness.ranker(), clientId);
     }

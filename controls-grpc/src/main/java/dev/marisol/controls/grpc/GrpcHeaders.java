@@ -1,6 +1,8 @@
 package dev.marisol.controls.grpc;
 
 import io.grpc.Metadata;
+import java.util.List;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Text headers by name, and the two that gRPC's own retries use. */
@@ -15,6 +17,11 @@ final class GrpcHeaders {
 
   static @Nullable String getValue(Metadata headers, String name) {
     return headers.get(createKey(name));
+  }
+
+  static List<String> listValues(Metadata headers, String name) {
+    Iterable<String> values = headers.getAll(createKey(name));
+    return values == null ? List.of() : StreamSupport.stream(values.spliterator(), false).toList();
   }
 
   static void setValue(Metadata headers, String name, String value) {

@@ -13,6 +13,9 @@ import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.fairness.ClientGate;
+import dev.marisol.controls.fairness.ClientIdentity;
+import dev.marisol.controls.fairness.ClientRanker;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -28,6 +31,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -35,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.eclipse.jetty.ee10.servlet.AsyncContextEvent;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
@@ -60,6 +65,7 @@ class AdmissionFilterTest {
   private final HttpClient client = HttpClient.newHttpClient();
   private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
+  private UnaryOperator<AdmissionFilter> filterCustomizer = UnaryOperator.identity();
 
   /**
    * Jetty loses a timeout that fires before the scheduling thread has stored its task. That thread
@@ -160,7 +166,8 @@ class AdmissionFilterTest {
                 request.getRequestURI().equals("/healthz") ? Priority.EXEMPT : Priority.NORMAL);
     ServletContextHandler handler = new ServletContextHandler();
     handler
-        .addFilter(filter, filteredPath, EnumSet.allOf(DispatcherType.class))
+        .addFilter(
+            filterCustomizer.apply(filter), filteredPath, EnumSet.allOf(DispatcherType.class))
         .setAsyncSupported(true);
     handler.addServlet(new TestServlet(), "/*").setAsyncSupported(true);
     server.setHandler(handler);
@@ -233,6 +240,23 @@ class AdmissionFilterTest {
           .isEqualTo(200);
       upload.getOutputStream().write('}');
       assertThat(new String(upload.getInputStream().readAllBytes(), US_ASCII)).endsWith("{}");
+    }
+  }
+
+  @Test
+  void identityIsReadFromEveryCookieField() throws Exception {
+    ClientGate clients = new ClientGate(new ClientRanker(2, () -> 0, InstantSource.system()), null);
+    filterCustomizer = filter -> filter.withClients(clients, new ClientIdentity(null, "session"));
+    server.stop();
+    startServer(gate);
+
+    for (int index = 0; index < 10; index++) {
+      try (Socket socket = new Socket(server.getURI().getHost(), server.getURI().getPort())) {
+        String request = "GET /ok HTTP/1.0\r\nCookie: a=b\r\nCookie: session=" + index + "\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+
+        assertThat(seenContexts.take().priority().isDemoted()).isFalse();
+      }
     }
   }
 

@@ -8,6 +8,8 @@ import dev.marisol.controls.servlet.CompletionFilter;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletContext;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Qualifier;
@@ -42,6 +44,9 @@ public final class AdmissionAutoConfiguration {
 
   /** Directly after Spring Session's filter, whose default order is 50 above the highest. */
   private static final int COMPLETION_FILTER_ORDER = Ordered.HIGHEST_PRECEDENCE + 51;
+
+  private static final BinaryOperator<Priority> LOWER_PRIORITY =
+      BinaryOperator.minBy(Comparator.comparingInt(Priority::level));
 
   @Bean(GATE_BEAN)
   @ConditionalOnMissingBean(name = GATE_BEAN)
@@ -85,12 +90,14 @@ public final class AdmissionAutoConfiguration {
                     // No controller runs for a preflight, and a browser cannot read its shed.
                     CorsUtils.isPreFlightRequest(request)
                         ? Priority.EXEMPT
-                        : priorities.obtain().findConfiguredValue(request))
+                        : priorities.obtain().findConfiguredValue(request, LOWER_PRIORITY))
             .withGateSelector(pools::findGate)
             .withPartitioner(request -> partitions.obtain().findValue(request))
             .withShedResponder(new CorsShedResponder(responder, beans));
     if (!properties.longPolls().isEmpty()) {
-      filter = filter.withLongPolls(RouteTable.createLongPolls(properties)::findConfiguredValue);
+      RouteTable<Boolean> polls = RouteTable.createLongPolls(properties);
+      filter =
+          filter.withLongPolls(request -> polls.findConfiguredValue(request, Boolean::logicalAnd));
     }
     ClientProperties clients = beans.getBean(ClientProperties.class);
     if (clients.fairness() || clients.waitingRoomKey() != null) {

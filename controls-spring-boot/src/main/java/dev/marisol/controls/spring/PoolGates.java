@@ -31,7 +31,7 @@ final class PoolGates implements MeterBinder {
   }
 
   WorkerGate findGate(HttpServletRequest request) {
-    return gates.findConfiguredValue(request);
+    return gates.findConfiguredValue(request, (spelled, resolved) -> resolved);
   }
 
   @Override

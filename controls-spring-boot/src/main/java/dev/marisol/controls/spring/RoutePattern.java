@@ -3,6 +3,7 @@ package dev.marisol.controls.spring;
 import jakarta.servlet.http.HttpServletRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.server.PathContainer;
@@ -66,9 +67,27 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
       return RequestPath.parse(request.getRequestURI(), request.getContextPath())
           .pathWithinApplication();
     } catch (IllegalArgumentException notNormalized) {
-      return parseDecodedPath(
-          request.getServletPath() + Objects.toString(request.getPathInfo(), ""));
+      return listResolvedPaths(request).get(0);
     }
+  }
+
+  /**
+   * Returns the path by which the container selected the servlet, with and without that servlet's
+   * prefix. It is decoded, and has no dot segments, empty segments or parameters.
+   */
+  static List<PathContainer> listResolvedPaths(HttpServletRequest request) {
+    return List.of(
+        parseDecodedPath(getResolvedPath(request)),
+        parseDecodedPath(Objects.toString(request.getPathInfo(), request.getServletPath())));
+  }
+
+  /** Returns whether the client has spelled the path as the container has resolved it. */
+  static boolean isCanonical(HttpServletRequest request) {
+    return request.getRequestURI().equals(request.getContextPath() + getResolvedPath(request));
+  }
+
+  private static String getResolvedPath(HttpServletRequest request) {
+    return request.getServletPath() + Objects.toString(request.getPathInfo(), "");
   }
 
   /** Returns the path that handler mappings match, and leaves the request's attributes as found. */
@@ -78,7 +97,7 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
       return ServletRequestPathUtils.parseAndCache(request).pathWithinApplication();
     } catch (IllegalArgumentException notNormalized) {
       // Spring needs the raw URI to start with the servlet's prefix, which other servlets do not.
-      return parseDecodedPath(Objects.toString(request.getPathInfo(), request.getServletPath()));
+      return listResolvedPaths(request).get(1);
     } finally {
       request.setAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE, previous);
     }
@@ -88,8 +107,11 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
     return PathContainer.parsePath(UriUtils.encodePath(path, StandardCharsets.UTF_8));
   }
 
+  /** A route of GET also matches HEAD, which runs the same handler. */
   boolean matchesRequest(String requestMethod, PathContainer path) {
-    return (method == null || method.name().equals(requestMethod))
+    return (method == null
+            || method.name().equals(requestMethod)
+            || (method == RequestMethod.GET && requestMethod.equals(RequestMethod.HEAD.name())))
         && (pattern == null ? ANT_MATCHER.match(text, path.value()) : pattern.matches(path));
   }
 

@@ -4,7 +4,9 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.AdmissionRequest;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.springframework.http.server.PathContainer;
 import org.springframework.web.servlet.function.RouterFunction;
@@ -70,21 +72,31 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
 
   /** Matches as a handler mapping does, without the prefix of the request's servlet. */
   V findValue(HttpServletRequest request) {
-    return findValue(request.getMethod(), RoutePattern.parsePath(request));
+    return findValue(request.getMethod(), List.of(RoutePattern.parsePath(request)));
   }
 
-  /** Matches with or without that prefix, since a user may write a route either way. */
-  V findConfiguredValue(HttpServletRequest request) {
+  /**
+   * Matches with or without that prefix, since a user may write a route either way.
+   *
+   * <p>Spring selects a handler by the path as the client spelled it, and the container selects a
+   * servlet by the resolved one. {@code /actuator/../api} thus has two values, of which {@code
+   * chooser} must return the one that favors the client less.
+   */
+  V findConfiguredValue(HttpServletRequest request, BinaryOperator<V> chooser) {
     if (valuesByRoute.isEmpty()) {
       return defaultValue;
     }
-    return findValue(
-        request.getMethod(),
-        RoutePattern.parsePath(request),
-        RoutePattern.parseContextPath(request));
+    V spelledValue =
+        findValue(
+            request.getMethod(),
+            List.of(RoutePattern.parsePath(request), RoutePattern.parseContextPath(request)));
+    return RoutePattern.isCanonical(request)
+        ? spelledValue
+        : chooser.apply(
+            spelledValue, findValue(request.getMethod(), RoutePattern.listResolvedPaths(request)));
   }
 
-  private V findValue(String method, PathContainer... paths) {
+  private V findValue(String method, List<PathContainer> paths) {
     for (Map.Entry<RoutePattern, V> entry : valuesByRoute.entrySet()) {
       for (PathContainer path : paths) {
         if (entry.getKey().matchesRequest(method, path)) {

@@ -44,6 +44,7 @@ import org.springframework.http.ResponseEntity;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.async.DeferredResult;
@@ -77,6 +78,11 @@ class StarterTest {
     @GetMapping("/priority/*")
     int getPriority() {
       return RequestContext.getCurrent().priority().level();
+    }
+
+    @ModelAttribute
+    void addPriorityHeader(HttpServletResponse response) {
+      response.setIntHeader("Priority-Level", getPriority());
     }
 
     @GetMapping("/events")
@@ -260,6 +266,29 @@ class StarterTest {
   }
 
   @Test
+  void spellingOfAPathGivesNoHigherPriority() throws Exception {
+    startApplication(
+        "marisol.admission.critical=/orders/**",
+        "marisol.admission.long-polls=/poll/**",
+        "marisol.admission.background=GET /raw/export,GET /priority/report");
+
+    for (String prefix : List.of("/actuator/..", "/actuator/%2e%2e", "/orders/..;a", "/poll/..")) {
+      assertThat(sendRequest(prefix + "/raw/seats", 100_000).get().body())
+          .as(prefix)
+          .isEqualTo(Integer.toString(Priority.NORMAL.level()));
+      assertThat(sendRequest(prefix + "/raw/seats", 0).get().statusCode()).isEqualTo(429);
+      assertThat(sendRequest(prefix + "/raw/export", 100_000).get().body()).isEqualTo("0");
+    }
+    HttpResponse<String> head =
+        client.send(
+            createRequest("/priority/report", 100_000)
+                .method("HEAD", HttpRequest.BodyPublishers.noBody())
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(head.headers().firstValue("Priority-Level")).hasValue("0");
+  }
+
+  @Test
   void declaredLongPollHoldsNoSlotAndHasNoDeadline() throws Exception {
     WorkerGate gate = startApplication("marisol.admission.long-polls=/poll/**");
 
@@ -429,6 +458,8 @@ class StarterTest {
       assertThat(response.statusCode()).isEqualTo(429);
       assertThat(response.body())
           .contains(response.headers().firstValue("Queue-Ticket").orElseThrow());
+      assertThat(response.headers().allValues("Access-Control-Expose-Headers"))
+          .containsExactly("Queue-Ticket, Queue-Wait-Ms");
     }
   }
 
@@ -459,16 +490,14 @@ class StarterTest {
   }
 
   private CompletableFuture<HttpResponse<String>> sendRequest(String path, int timeoutMillis) {
-    URI uri =
-        URI.create(
-            "http://127.0.0.1:"
-                + application.getEnvironment().getProperty("local.server.port")
-                + path);
     return client.sendAsync(
-        HttpRequest.newBuilder(uri)
-            .header("Request-Timeout-Ms", Integer.toString(timeoutMillis))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
+        createRequest(path, timeoutMillis).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpRequest.Builder createRequest(String path, int timeoutMillis) {
+    String port = application.getEnvironment().getProperty("local.server.port");
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+        .header("Request-Timeout-Ms", Integer.toString(timeoutMillis));
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {

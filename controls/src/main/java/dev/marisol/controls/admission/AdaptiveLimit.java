@@ -80,8 +80,16 @@ final class AdaptiveLimit implements LimitEstimator {
 
   @Override
   public int getLimit() {
-    int limit = groups.stream().mapToInt(RouteGroup::getLimit).sum();
-    return groups.isEmpty() ? bounds.max() : Math.min(bounds.max(), limit);
+    if (groups.isEmpty() && failingRouteCount == 0) {
+      return bounds.max();
+    }
+    int probeLimit =
+        routes.stream()
+            .filter(route -> route.breaker.isOpen())
+            .mapToInt(route -> getProbeLimit(route, route.timeoutNanos))
+            .sum();
+    return Math.min(
+        bounds.max(), probeLimit + groups.stream().mapToInt(RouteGroup::getLimit).sum());
   }
 
   @Override
@@ -297,7 +305,8 @@ final class AdaptiveLimit implements LimitEstimator {
           Math.min(sample.activeNanos, route.successStartNanos - sample.startNanos)
               > getHangNanos(route);
       setCounted(sample, !isPaused && !sample.isHung);
-      if (!isPaused && !sample.isOverdue) {
+      // The breaker counts in start order, and a hung request without a deadline may never end.
+      if (!isPaused && !sample.isOverdue && (sample.hasDeadline || !sample.isHung)) {
         route.firstPendingSequence = Math.min(route.firstPendingSequence, sample.sequence);
       }
       if (sample.isCounted) {

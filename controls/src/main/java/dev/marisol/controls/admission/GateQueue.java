@@ -46,6 +46,12 @@ final class GateQueue {
   /** A request without a deadline is assumed to have at least this many baselines. */
   private static final int TIMEOUT_BASELINES = 20;
 
+  /**
+   * A caller's short timeout counts as at least this many baselines. At most half of a healthy
+   * route's requests take that long, whatever their distribution, which opens no breaker.
+   */
+  private static final int MIN_TIMEOUT_BASELINES = 2;
+
   /** A delayed request checks this many times in its timeout whether it must start. */
   private static final int DELAY_STEP_COUNT = 16;
 
@@ -74,6 +80,9 @@ final class GateQueue {
 
   private long admittedCount;
   private long lastStartNanos;
+
+  /** The longest timeout of any request that has started. */
+  private long maxTimeoutNanos;
 
   /** The rank of the last waiter that started. */
   private int lastRank;
@@ -180,7 +189,7 @@ final class GateQueue {
     }
     Decision decision =
         estimator.decideStart(
-            permit.route.load, permit.getContext().priority(), getTimeoutNanos(permit));
+            permit.route.load, permit.getContext().priority(), getMeasuredTimeoutNanos(permit));
     if (decision != Decision.START && isCheapBesideWaiters(permit, nowNanos)) {
       return Decision.START;
     }
@@ -257,7 +266,8 @@ final class GateQueue {
   private void startPermit(GatePermit permit, long nowNanos) {
     RouteLoad load = permit.route.load;
     boolean hasDeadline = permit.getContext().deadline().getTimeoutNanos() != Deadline.NEVER;
-    Sample sample = new Sample(load, nowNanos, getTimeoutNanos(permit), hasDeadline);
+    maxTimeoutNanos = Math.max(maxTimeoutNanos, getTimeoutNanos(permit));
+    Sample sample = new Sample(load, nowNanos, getMeasuredTimeoutNanos(permit), hasDeadline);
     permit.sample = sample;
     load.runningCount++;
     runningCount++;
@@ -272,6 +282,15 @@ final class GateQueue {
         ? timeoutNanos
         : Math.max(
             defaultTimeoutNanos, (long) (TIMEOUT_BASELINES * permit.route.load.baselineNanos));
+  }
+
+  /**
+   * Returns the timeout by which a request counts as late in the measurements, which all callers
+   * share. One caller's shorter timeout must not make the route's usual latency a failure.
+   */
+  private long getMeasuredTimeoutNanos(GatePermit permit) {
+    long healthyNanos = (long) (MIN_TIMEOUT_BASELINES * permit.route.load.baselineNanos);
+    return Math.max(getTimeoutNanos(permit), Math.min(maxTimeoutNanos, healthyNanos));
   }
 
   void releasePermit(GatePermit permit, Outcome outcome) {

@@ -34,7 +34,7 @@ final class Sample {
 
   final long startNanos;
 
-  /** The caller's timeout, or the assumed one if the request has no deadline. */
+  /** The caller's timeout, or an assumed one if it has none, or one that is too short to meet. */
   final long timeoutNanos;
 
   final boolean hasDeadline;

@@ -233,7 +233,7 @@ public final class WorkerGate implements AdmissionStatistics {
     }
   }
 
-  /** Returns the current concurrency limit. */
+  /** Returns the sum of the limited routes' limits, or the maximum if no route is limited. */
   public int getLimit() {
     return queue.getLimit();
   }

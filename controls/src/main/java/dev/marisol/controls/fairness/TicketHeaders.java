@@ -2,6 +2,7 @@ package dev.marisol.controls.fairness;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,24 @@ public final class TicketHeaders {
 
   private TicketHeaders() {}
 
-  /** Returns the ticket in a request's header, or else in its cookie, or else null. */
-  public static @Nullable String readTicket(Function<String, @Nullable String> getter) {
-    String ticket = getter.apply(TICKET_HEADER);
-    return ticket != null ? ticket : ClientIdentity.findCookie(getter, COOKIE_NAME);
+  /**
+   * Returns the ticket in a request's header, or else in its cookie, or else null.
+   *
+   * @param getter returns the values of all the fields with a header's name
+   */
+  public static @Nullable String readTicket(Function<String, List<String>> getter) {
+    List<String> tickets = getter.apply(TICKET_HEADER);
+    if (tickets.isEmpty()) {
+      tickets = ClientIdentity.findCookies(getter, COOKIE_NAME);
+    }
+    return tickets.isEmpty() ? null : tickets.get(0);
   }
 
   /** Passes the name and value of each response header for {@code ticket} to {@code adder}. */
   public static void writeTicket(String ticket, BiConsumer<String, String> adder) {
     adder.accept(TICKET_HEADER, ticket);
+    // Has an effect only if the service's own CORS policy allows the origin.
+    adder.accept("Access-Control-Expose-Headers", TICKET_HEADER + ", " + WAIT_HEADER);
     adder.accept("Set-Cookie", COOKIE_NAME + "=" + ticket + "; Path=/; HttpOnly; SameSite=Lax");
   }
 

@@ -56,6 +56,9 @@ public final class WaitingRoom {
 
   private static final int TIMEOUT_SMOOTHING_COUNT = 16;
 
+  /** An idle server can miss such a timeout, and a busy client can make it the usual one. */
+  private static final double MIN_TIMEOUT_SECONDS = 0.025;
+
   /** The time constant of {@link #getOwnShare}. With less, the servers' shares diverge. */
   private static final double OWN_SHARE_SECONDS = 10;
 
@@ -196,7 +199,8 @@ public final class WaitingRoom {
    */
   synchronized @Nullable Wait recordShed(long clientId, Priority priority, Deadline deadline) {
     // Any client could otherwise open the room, by sending timeouts that are too short to meet.
-    if (priority.isBestEffort() || getTimeoutSeconds(deadline) <= usualTimeoutSeconds / 2) {
+    if (priority.isBestEffort()
+        || getTimeoutSeconds(deadline) <= Math.max(MIN_TIMEOUT_SECONDS, usualTimeoutSeconds / 2)) {
       return null;
     }
     getRate(priority).recordShed();

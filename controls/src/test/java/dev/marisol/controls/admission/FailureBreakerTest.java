@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
 import java.net.SocketTimeoutException;
@@ -13,6 +14,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A route whose requests fail runs only probes, and one that is merely slow does not. */
 class FailureBreakerTest {
@@ -29,6 +32,48 @@ class FailureBreakerTest {
     Objects.requireNonNull(gate.tryAcquire(createRequest())).pause();
 
     assertThat(runBatches(50, 20, Permit::close)).isEqualTo(BATCH_SIZE);
+  }
+
+  @Test
+  void hungRequestWithoutADeadlineDoesNotKeepTheBreakerOpen() {
+    runBatches(50, 20, Permit::close);
+    assertThat(runBatches(8, 300, Permit::closeAsFailure)).isLessThan(BATCH_SIZE);
+    assertThat(gate.tryAcquire(new AdmissionRequest(RequestContext.DEFAULT))).isNotNull();
+
+    assertThat(runBatches(50, 20, Permit::close)).isEqualTo(BATCH_SIZE);
+  }
+
+  @Test
+  void limitIsThatOfTheProbesWhileTheBreakerIsOpen() {
+    runBatches(50, 20, Permit::close);
+    int probeCount = runBatches(8, 300, Permit::closeAsFailure);
+
+    assertThat(gate.getLimit()).isEqualTo(probeCount).isLessThan(BATCH_SIZE);
+  }
+
+  /** The route has no bottleneck. One client sends five times as many requests as all others. */
+  @ParameterizedTest
+  @CsvSource({"300, 150, true", "300, 290, true", "600, 510, false", "150, 1, false"})
+  void shortTimeoutsOfOneClientDelayNoOther(
+      int latencyMillis, int timeoutMillis, boolean closesLateAsFailure) {
+    Random random = new Random(latencyMillis + timeoutMillis);
+    int delayedCount = 0;
+    for (int index = 0; index < 12_000; index++) {
+      boolean isShort = index > 2000 && random.nextInt(6) > 0;
+      Deadline deadline = clock.createDeadline(Duration.ofMillis(isShort ? timeoutMillis : 1000));
+      Permit permit =
+          gate.tryAcquire(new AdmissionRequest(RequestContext.DEFAULT.withDeadline(deadline)));
+      if (permit != null && permit.isGranted()) {
+        clock.schedule(
+            (long) (1e6 * latencyMillis * random.nextDouble(0.95, 1.05)),
+            closesLateAsFailure && isShort ? permit::closeAsFailure : permit::close);
+      } else if (!isShort) {
+        delayedCount++;
+      }
+      clock.advance(Duration.ofMillis(5));
+    }
+
+    assertThat(delayedCount).isZero();
   }
 
   @Test

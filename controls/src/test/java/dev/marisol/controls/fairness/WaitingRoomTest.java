@@ -175,6 +175,17 @@ class WaitingRoomTest {
     }
   }
 
+  @Test
+  void ignoresShedsOfAClientThatHasMadeItsShortTimeoutTheUsualOne() {
+    WaitingRoom room = createRoom();
+    for (int index = 0; index < 1000; index++) {
+      room.recordAnswer(Priority.NORMAL, clock.createDeadline(Duration.ofMillis(1)));
+    }
+
+    assertThat(room.recordShed(1, Priority.NORMAL, clock.createDeadline(Duration.ofMillis(1))))
+        .isNull();
+  }
+
   private static void assertUtilizationAfterChange(Consumer<OnSaleModel> change) {
     OnSaleModel model = new OnSaleModel(createShape(3, 3, 1, NO_LIMIT), 14);
     model.runUntil(45);
