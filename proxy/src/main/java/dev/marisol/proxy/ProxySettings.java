@@ -51,7 +51,10 @@ public record ProxySettings(
     /** Keeps those of the client, which is a trusted proxy, and adds what is missing. */
     EXTEND,
 
-    /** Changes none, so that a load test's upstream sees the requests of a direct run. */
+    /**
+     * Changes none, and adds only a missing {@code X-Forwarded-For}. For a load test, whose
+     * upstream must not learn the scheme and host of a listener that a direct run lacks.
+     */
     PASS_THROUGH
   }
 

@@ -124,6 +124,8 @@ final class RequestRewriter {
     }
     if (forwardingHeaders != ProxySettings.ForwardingHeaders.PASS_THROUGH) {
       addForwardingHeaders(headers);
+    } else if (!headers.contains(FORWARDED_FOR)) {
+      headers.addValid(FORWARDED_FOR, clientAddress);
     }
     head.setProtocolVersion(HttpVersion.HTTP_1_1);
     return new ClientRequest(head, hasBody, isWebSocket);

@@ -1,19 +1,19 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.checker.result.Verdict;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.report.RunAssessment;
+import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.RunNotes;
-import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
-import dev.marisol.testbed.scenario.ServiceSpec;
+import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.service.ServiceSweep;
 import dev.marisol.testbed.service.ServiceSweep.Outcome;
 import dev.marisol.testbed.service.ServiceSweep.Sample;
@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code marisol sweep} of a user's own service: the safe load, from real runs. */
 final class ServiceSweepRun {
   private static final int FORMAT_VERSION = 1;
+  private static final String RECOVERED = "recovered";
 
   /** The content of {@code sweep.json}. Its keys mean what they do in the map of a chain. */
   private record SweepFile(
@@ -48,24 +49,23 @@ final class ServiceSweepRun {
   private record Panel(String controls, Boundary safeLoad) {}
 
   private final ScenarioDocument document;
+  private final ControlSet controls;
   private final Axis axis;
   private final PrintWriter out;
   private final ServiceSweep sweep;
-  private final ProcessRunner runner = new ProcessRunner();
+  private final ChainRunner runner = new ProxiedRunner(new ProcessRunner());
   private final List<Path> finishedRuns = new ArrayList<>();
 
   /** Refuses a sweep that cannot be made. {@code axisText} is null for the default axis. */
-  ServiceSweepRun(ScenarioDocument source, @Nullable String axisText, PrintWriter out) {
+  ServiceSweepRun(
+      ScenarioDocument source, ControlSet controls, @Nullable String axisText, PrintWriter out) {
     Scenario scenario = source.resolve();
     if (Objects.requireNonNull(scenario.service()).reset().isEmpty()) {
       throw new ScenarioException(
           "a sweep of a service needs service.reset, since a run may leave the service collapsed");
     }
-    boolean expectsFailure =
-        scenario.expectations().values().stream()
-            .map(Expectation::verdict)
-            .anyMatch(verdict -> verdict != null && verdict != Verdict.RECOVERED);
-    document = expectsFailure ? source.withValue("expect", "{}", "sweep") : source;
+    document = expectRecovery(source);
+    this.controls = controls;
     axis = axisText == null ? SweepPlan.createDefaultX(document) : Axis.parse(axisText);
     this.out = out;
     List.of(axis.min(), axis.max()).forEach(value -> planRun(1, value));
@@ -74,6 +74,28 @@ final class ServiceSweepRun {
             axis,
             Axis.parseValue(document.findText(axis.key()).orElse(""), axis.unit())
                 .orElse(axis.max()));
+  }
+
+  /**
+   * A safe load recovers, whatever the scenario expects at its own rate. Its limits still apply.
+   */
+  static ScenarioDocument expectRecovery(ScenarioDocument source) {
+    if (source.findText("expect").isPresent()) {
+      return replaceVerdict(source, "expect");
+    }
+    ScenarioDocument changed = source;
+    for (String entry : List.of("expect", "expect.controls_off", "expect.controls_on")) {
+      changed = replaceVerdict(changed, entry);
+    }
+    return changed;
+  }
+
+  /** {@code entry} is a verdict, or a mapping that may have one. */
+  private static ScenarioDocument replaceVerdict(ScenarioDocument document, String entry) {
+    String path = document.findText(entry).isPresent() ? entry : entry + ".verdict";
+    return document.findText(path).filter(verdict -> !verdict.equals(RECOVERED)).isPresent()
+        ? document.withValue(path, RECOVERED, "sweep")
+        : document;
   }
 
   /** Rewrites the results after each run, and returns the exit status. */
@@ -101,7 +123,7 @@ final class ServiceSweepRun {
               name,
               false,
               axis,
-              List.of(new Panel(ServiceSpec.CONTROLS.name(), safeLoad)),
+              List.of(new Panel(controls.name(), safeLoad)),
               sweep.getSamples()));
       publishResults(path, ExitStatus.INVALID);
     }
@@ -137,7 +159,7 @@ final class ServiceSweepRun {
     return new PlannedRun(
         "run-" + runNumber,
         scenario,
-        ServiceSpec.CONTROLS,
+        controls,
         new RunNotes(formatAssignment(value), scenario.description(), point.listOverrides()));
   }
 

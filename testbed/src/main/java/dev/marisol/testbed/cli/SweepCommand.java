@@ -8,7 +8,9 @@ import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
+import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.simulation.CpuMarginRunner;
 import dev.marisol.testbed.sweep.Axis;
 import dev.marisol.testbed.sweep.CellFiles;
@@ -112,6 +114,9 @@ final class SweepCommand implements Callable<Integer> {
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin private OutputOption output = new OutputOption();
 
+  /** Those of the variant that {@code --variant} names, if it states any. */
+  private @Nullable ControlSet variantControls;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
@@ -145,9 +150,14 @@ final class SweepCommand implements Callable<Integer> {
 
   private int sweepService(ScenarioDocument document, PrintWriter out)
       throws IOException, InterruptedException {
-    ServiceSweepRun sweep = new ServiceSweepRun(document, xAxis, out);
     Scenario scenario = document.resolve();
+    ControlSet controls =
+        variantControls == null ? ServiceSpec.CONTROLS : ServiceSpec.adaptControls(variantControls);
+    ServiceSweepRun sweep = new ServiceSweepRun(document, controls, xAxis, out);
     serviceOptions.checkScenario(scenario, /* runsCommands= */ true);
+    ControlLists.validateSets(
+        spec.commandLine(), List.of(controls), scenario, /* simulated= */ false);
+    ProxiedRunner.checkRun(scenario, controls);
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
       return sweep.runSweep(directory, scenarioOptions.listInputFiles());
@@ -219,9 +229,10 @@ final class SweepCommand implements Callable<Integer> {
           "--variant must be one of %s, got '%s'".formatted(names, variantName));
     }
     Variant variant = variants.get(names.indexOf(variantName));
-    ControlSet controls = variant.controls();
-    if (controls != null && !spec.commandLine().getParseResult().hasMatchedOption("--controls")) {
-      controlSets = List.of(controls);
+    variantControls = variant.controls();
+    if (variantControls != null
+        && !spec.commandLine().getParseResult().hasMatchedOption("--controls")) {
+      controlSets = List.of(variantControls);
     }
     return variant.document();
   }

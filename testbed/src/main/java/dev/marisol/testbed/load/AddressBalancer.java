@@ -1,6 +1,7 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.proxy.UpstreamAddress.Resolver;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
@@ -27,13 +28,7 @@ import java.util.function.Function;
  * version usually lead to the same servers, or nowhere, so they are tried last. Confined to its
  * event loop.
  */
-final class AddressBalancer implements Caller {
-  /** Looks up the addresses of a host name, the preferred one first. It may block. */
-  @FunctionalInterface
-  interface Resolver {
-    InetAddress[] resolveName(String hostName) throws UnknownHostException;
-  }
-
+public final class AddressBalancer implements Caller {
   private static final long LOOKUP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EventLoop loop;
@@ -64,7 +59,7 @@ final class AddressBalancer implements Caller {
   }
 
   /** The JVM keeps each lookup for 30 s, unless this is called before its first one. */
-  static void disableJvmCache() {
+  public static void disableJvmCache() {
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
   }
@@ -116,9 +111,13 @@ final class AddressBalancer implements Caller {
     for (InetAddress address : addresses) {
       clientsByAddress.computeIfAbsent(
           address, key -> clientFactory.apply(new InetSocketAddress(key, host.getPort())));
-      boolean isPreferred = address.getClass().equals(addresses.get(0).getClass());
-      (isPreferred ? preferredAddresses : otherAddresses).add(address);
+      (isPreferred(address, addresses) ? preferredAddresses : otherAddresses).add(address);
     }
+  }
+
+  /** Returns whether {@code address} is among those of a {@code lookup} that take turns. */
+  public static boolean isPreferred(InetAddress address, List<InetAddress> lookup) {
+    return address.getClass().equals(lookup.get(0).getClass());
   }
 
   private final class OpenCall implements ReplyHandler {

@@ -2,11 +2,12 @@ package dev.marisol.testbed.load;
 
 /**
  * One generator's totals since the measured period began, for live progress. Only {@code
- * requestCount} includes unwelcome populations, and requests that got a ticket of the waiting room.
+ * requestCount} includes unwelcome populations.
  *
  * @param requestCount original requests sent
  * @param answeredCount requests that ended with an answer within the rider's timeout
- * @param lostCount requests that can no longer be answered in time
+ * @param lostCount requests that can no longer be answered in time. As in the result, they include
+ *     those that got a ticket of the waiting room
  * @param earlyPendingCount requests that are neither answered nor lost, and arrived over 1 s before
  *     the first fault
  * @param earlyLostCount lost requests that arrived over 1 s before the first fault

@@ -25,6 +25,7 @@ import org.apache.commons.text.StringEscapeUtils;
 /** Fills the placeholders and the environment variables of one kind of request. */
 public final class RequestTemplate {
   private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]+");
+  private static final Pattern PATH_SEGMENT = Pattern.compile("[^/]+");
 
   private final ServiceSpec.RequestSpec spec;
   private final ServiceKeys keys;
@@ -123,6 +124,29 @@ public final class RequestTemplate {
 
   String createPath(int keyRank, long id, Map<String, String> sessionValues) {
     return fillPath(createValues(keyRank, id, sessionValues));
+  }
+
+  /**
+   * Returns the path without its query, once for each arrangement of slashes among the keys. Each
+   * segment of a key or a variable is replaced by <code>{}</code>, so no secret is returned.
+   */
+  public List<String> listPathShapes() {
+    String path = StringUtils.substringBefore(spec.path(), '?');
+    UnaryOperator<String> shapeEncoder = value -> PATH_SEGMENT.matcher(value).replaceAll("{}");
+    Stream<String> keyValues =
+        keys.values().isEmpty() ? Stream.of(keys.getValue(0)) : keys.values().stream();
+    return keyValues
+        .map(key -> key.indexOf('/') < 0 ? "{}" : shapeEncoder.apply(key))
+        .distinct()
+        .map(
+            key ->
+                fillText(
+                    path,
+                    new Values(Map.of(Placeholders.KEY, key), Map.of()),
+                    shapeEncoder,
+                    shapeEncoder))
+        .distinct()
+        .toList();
   }
 
   /** Returns whether a placeholder names a value that {@code other} extracts. */

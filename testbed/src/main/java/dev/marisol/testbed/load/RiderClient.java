@@ -82,7 +82,7 @@ final class RiderClient {
     this.history = history;
     recorder = new AttemptRecorder(history, scenario.service());
     this.originNanos = originNanos;
-    earlyEndNanos = scenario.getFirstFaultTime().minusSeconds(1).toNanos();
+    earlyEndNanos = scenario.getHealthCheckTime().minusSeconds(1).toNanos();
     hedges = new FixedDelayQueue(loop, policy.getHedgeDelayNanos());
     retries = new FixedDelayQueue(loop, policy.backoff().initialNanos());
     jitterSeed = LoadSeeds.getJitterSeed(scenario);
@@ -228,9 +228,6 @@ final class RiderClient {
         if (latencyListener != null) {
           latencyListener.accept(attempt.endNanos() - attempt.arrivalNanos());
         }
-      } else if (waitlisted) {
-        // The rider will return, so the request is neither answered nor lost.
-        counted = attempt.last();
       } else if (attempt.last() || slackNanos < 0) {
         counted = true;
         lostCount++;

@@ -200,6 +200,14 @@ public record Scenario(
         .reduce(getTriggerStart(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
+  /**
+   * Returns when a user's service must be healthy: at its first fault, even if a rate profile has
+   * started the trigger earlier. Without a fault, that is the start of the trigger.
+   */
+  public Duration getHealthCheckTime() {
+    return faults.stream().map(Fault::at).min(Comparator.naturalOrder()).orElse(getTriggerStart());
+  }
+
   /** Returns the scheduled end of the trigger, or of a fault that outlasts an explicit one. */
   public Duration getTriggerEnd() {
     return Stream.concat(streamTriggerTimes(), faults.stream().map(Fault::getEnd))

@@ -3,9 +3,10 @@ package dev.marisol.testbed.service;
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.phase.RunContext;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
+import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,7 @@ final class HealthGate {
   private static final Bound EVERY_SECOND = new Bound(3, 0.97);
 
   /** The labels of responses that overload does not explain. */
-  private static final Pattern REQUEST_ERROR = Pattern.compile("(?!408|429)[234].*");
+  private static final Pattern REQUEST_ERROR = Pattern.compile("(login_)?(?!408|429)[234].*");
 
   private record Bound(int seconds, double minGoodput) {}
 
@@ -42,37 +43,35 @@ final class HealthGate {
   private final RateProfile profile;
   private final Supplier<Map<String, Long>> failureCounts;
   private final long endNanos;
+
+  /** From this time on, a rate profile may cause losses that end before the fault. */
+  private final long triggerNanos;
+
+  /** A command can wait for the earlier requests; a surge cannot. */
   private final boolean hasCommand;
+
   private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(LoadCounts.NONE));
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
   private HealthGate(
-      RunContext context,
-      RateProfile profile,
-      Duration firstFaultTime,
-      boolean hasCommand,
-      Supplier<Map<String, Long>> failureCounts) {
+      RunContext context, Scenario scenario, Supplier<Map<String, Long>> failureCounts) {
     this.failureCounts = failureCounts;
-    this.hasCommand = hasCommand;
-    this.profile = profile;
     this.context = context;
-    endNanos = firstFaultTime.toNanos() - MARGIN_NANOS;
+    hasCommand = scenario.faults().stream().anyMatch(Fault.Command.class::isInstance);
+    profile = scenario.workload().rateProfile();
+    triggerNanos = scenario.getFirstFaultTime().toNanos();
+    endNanos = scenario.getHealthCheckTime().toNanos() - MARGIN_NANOS;
   }
 
   /**
-   * Completes just before {@code firstFaultTime}, or once enough earlier requests are answered.
-   * Fails as soon as the goodput is too low.
+   * Completes just before the first fault, or once enough earlier requests are answered. Fails as
+   * soon as the goodput is too low.
    *
-   * @param hasCommand whether a fault can wait for the earlier requests; a surge cannot
    * @param failureCounts the failed attempts of the measured period, by status
    */
-  static CompletableFuture<Void> watchUntil(
-      RunContext context,
-      RateProfile profile,
-      Duration firstFaultTime,
-      boolean hasCommand,
-      Supplier<Map<String, Long>> failureCounts) {
-    HealthGate gate = new HealthGate(context, profile, firstFaultTime, hasCommand, failureCounts);
+  static CompletableFuture<Void> watchUntilFault(
+      RunContext context, Scenario scenario, Supplier<Map<String, Long>> failureCounts) {
+    HealthGate gate = new HealthGate(context, scenario, failureCounts);
     context.recorder().runAtStart(gate::scheduleCheck);
     return gate.passed;
   }
@@ -97,7 +96,8 @@ final class HealthGate {
     double answeredCount = (double) (end.answeredCount() - start.answeredCount());
     double endedCount = answeredCount + (double) (end.lostCount() - start.lostCount());
     double goodput = answeredCount / endedCount;
-    if (goodput < bound.minGoodput() && (isLast || seconds == bound.seconds())) {
+    boolean isBinding = isLast || (seconds == bound.seconds() && !hasTriggerStarted());
+    if (goodput < bound.minGoodput() && isBinding) {
       passed.completeExceptionally(createFailure(goodput, seconds, sentCount, "fault"));
     } else if (!isLast) {
       scheduleCheck();
@@ -106,6 +106,11 @@ final class HealthGate {
     } else {
       passed.complete(null);
     }
+  }
+
+  /** Returns whether the latest counts were taken after the start of the trigger. */
+  private boolean hasTriggerStarted() {
+    return Math.min(endNanos, (countsBySecond.size() - 1) * SECOND_NANOS) > triggerNanos;
   }
 
   /**
@@ -153,9 +158,10 @@ final class HealthGate {
     String message =
         String.format(
             Locale.ROOT,
-            "%s before the trigger: %.1f%% of the requests of the last %d s were answered in time,"
+            "%s before the %s: %.1f%% of the requests of the last %d s were answered in time,"
                 + " and a run needs 99%%.%s No %s was run. %s",
             fellBehind ? "the load generators fell behind" : "the service is unhealthy",
+            hasTriggerStarted() ? "first fault" : "trigger",
             100 * goodput,
             seconds,
             failures.isEmpty()

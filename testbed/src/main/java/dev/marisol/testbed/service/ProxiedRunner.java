@@ -11,6 +11,8 @@ import dev.marisol.proxy.RoutePattern;
 import dev.marisol.proxy.UpstreamAddress;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.load.AddressBalancer;
+import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Durations;
@@ -25,6 +27,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -43,7 +47,10 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
   /** Refuses a run whose service one proxy cannot serve. */
   public static void checkRun(Scenario scenario, ControlSet controls) {
     if (ServiceSpec.usesProxy(controls)) {
-      var unused = createSettings(scenario, controls);
+      // No check depends on the addresses, so none is looked up.
+      var unused =
+          createSettings(
+              scenario, controls, name -> new InetAddress[] {InetAddress.getLoopbackAddress()});
     }
   }
 
@@ -51,11 +58,15 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
   public void run(
       Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
+    if (scenario.service() != null) {
+      // The probe and the proxy look up the service's names in this JVM.
+      AddressBalancer.disableJvmCache();
+    }
     if (!ServiceSpec.usesProxy(controls)) {
       runner.run(scenario, controls, runDirectory, listener);
       return;
     }
-    ProxySettings settings = createSettings(scenario, controls);
+    ProxySettings settings = createSettings(scenario, controls, InetAddress::getAllByName);
     listener.onPhase("starting marisol proxy " + formatOptions(settings));
     try (ProxyServer proxy = ProxyServer.start(settings)) {
       String url =
@@ -82,7 +93,8 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
     return document.resolve();
   }
 
-  static ProxySettings createSettings(Scenario scenario, ControlSet controls) {
+  static ProxySettings createSettings(
+      Scenario scenario, ControlSet controls, UpstreamAddress.Resolver resolver) {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     String prefix = getPathPrefix(service);
     long hostCount =
@@ -99,22 +111,19 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         /* tls= */ null,
         new ProxySettings.Upstreams(
-            service.urls().stream()
-                .map(url -> UpstreamAddress.parse(url.getScheme() + "://" + url.getRawAuthority()))
-                .distinct()
-                .toList(),
+            ServiceUpstreams.listUpstreams(service.urls(), resolver),
             scenario.rider().protocol() == Scenario.Rider.Protocol.H2C,
             /* caFile= */ null,
             /* verifiesCertificates= */ true,
             /* rewritesHost= */ hostCount == 0),
         ProxySettings.Routes.ofCritical(
-            service.listAllRequests().stream()
-                .filter(ServiceSpec.RequestSpec::critical)
-                .map(request -> createRoute(request, prefix))
+            RequestTemplate.createAll(service).stream()
+                .filter(template -> template.getSpec().critical())
+                .flatMap(template -> streamRoutes(template, prefix))
                 .distinct()
                 .toList()),
         createClients(scenario, controls),
-        scenario.rider().calls().timeout(),
+        getTimeout(scenario),
         ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
         ProxySettings.DEFAULT_IDLE_TIMEOUT,
         Mode.ENFORCE,
@@ -137,12 +146,24 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
         controls.has(Control.WAITING_ROOM) ? new SecretKeySpec(key, "HmacSHA256") : null);
   }
 
+  /** The proxy has one timeout, which must not cut off a request that a welcome rider awaits. */
+  private static Duration getTimeout(Scenario scenario) {
+    return scenario.workload().populations().stream()
+        .filter(population -> !population.unwelcome())
+        .map(population -> population.rider().calls().timeout())
+        .max(Comparator.naturalOrder())
+        .orElse(scenario.rider().calls().timeout());
+  }
+
   /** A segment with a placeholder matches any segment. */
-  private static RoutePattern createRoute(ServiceSpec.RequestSpec request, String prefix) {
-    String path = prefix + StringUtils.substringBefore(request.path(), "?");
-    return new RoutePattern(
-        HttpMethod.valueOf(request.method()),
-        RoutePattern.parse(path.replaceAll("[^/]*[{*][^/]*", "*")).segments());
+  private static Stream<RoutePattern> streamRoutes(RequestTemplate template, String prefix) {
+    return template.listPathShapes().stream()
+        .map(shape -> (prefix + shape).replaceAll("[^/]*[{*][^/]*", "*"))
+        .map(
+            path ->
+                new RoutePattern(
+                    HttpMethod.valueOf(template.getSpec().method()),
+                    RoutePattern.parse(path).segments()));
   }
 
   private static String getPathPrefix(ServiceSpec service) {

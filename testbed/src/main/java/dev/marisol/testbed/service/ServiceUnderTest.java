@@ -155,12 +155,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
 
   private void watchHealth() {
     healthy =
-        HealthGate.watchUntil(
-                context,
-                scenario.workload().rateProfile(),
-                scenario.getFirstFaultTime(),
-                scenario.faults().stream().anyMatch(Fault.Command.class::isInstance),
-                generators.failureCounts())
+        HealthGate.watchUntilFault(context, scenario, generators.failureCounts())
             .whenComplete(
                 (passed, failure) -> {
                   if (failure != null) {

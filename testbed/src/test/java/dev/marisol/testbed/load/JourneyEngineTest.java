@@ -263,7 +263,9 @@ class JourneyEngineTest {
       assertThat(listGaps(journey).subList(0, 2)).containsOnly(2 * SECOND + LATENCY_NANOS);
       assertThat(journey).noneMatch(Call::retry);
     }
-    assertThat(run.counts().lostCount()).isZero();
+    assertThat(run.counts().lostCount())
+        .as("the polls, which the result counts as lost too")
+        .isEqualTo(run.countCalls(0, Integer.MAX_VALUE, call -> !"second".equals(call.ticket())));
   }
 
   @Test

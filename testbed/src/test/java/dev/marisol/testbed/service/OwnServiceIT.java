@@ -64,6 +64,10 @@ class OwnServiceIT {
       boolean fails =
           requestCount.incrementAndGet() % failureInterval == 0
               || Files.exists(directory.resolve("broken"));
+      // These would describe the listener of the run's proxy, which a direct run lacks.
+      fails |=
+          Stream.of("X-Forwarded-Proto", "X-Forwarded-Host")
+              .anyMatch(exchange.getRequestHeaders()::containsKey);
       if (exchange.getRequestHeaders().containsKey("X-Forwarded-For")) {
         forwardedPriorities.add(
             exchange.getRequestMethod()
@@ -411,6 +415,25 @@ class OwnServiceIT {
 
     assertExit(1, "workload.rate=90: unsafe: the service is unhealthy before the trigger");
     assertThat(directory.resolve("resets")).hasContent("reset\nreset");
+  }
+
+  @Test
+  void sweepSendsAVariantWithControlsOnThroughTheProxy() throws Exception {
+    failureInterval = 10;
+    startScenario(
+        "sweep",
+        "--allow-commands",
+        "--x=workload.rate=98..100",
+        "--variant=proxied",
+        "--set=variants=[{name: proxied, controls: 'on'}]",
+        "--set=rider.retries=0",
+        "--set=service.reset=['true']");
+
+    assertExit(1, "starting marisol proxy");
+    assertThat(forwardedPriorities).containsExactlyInAnyOrder("GET 127", "PUT 254");
+    assertThat(directory.resolve("out/sweep.json"))
+        .content()
+        .containsPattern("\"controls\" ?: ?\"on\"");
   }
 
   @Test

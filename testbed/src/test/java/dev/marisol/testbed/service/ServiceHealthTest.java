@@ -25,7 +25,6 @@ import dev.marisol.testbed.phase.SystemUnderTest;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
-import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -52,6 +51,8 @@ class ServiceHealthTest {
           faults: [{at: 10s, type: command, start: [restart-all], duration: 1s}]
           """,
           "test");
+  private static final ScenarioDocument SURGE_DOCUMENT =
+      DOCUMENT.withAssignment("faults=[{at: 10s, type: surge, factor: 2, duration: 1s}]");
 
   private final SimulatedWorld world = new SimulatedWorld(1, 0);
   private final EventLoop loop = world.getLoop();
@@ -159,8 +160,7 @@ class ServiceHealthTest {
                   lostCount);
             });
     CompletableFuture<Void> passed =
-        HealthGate.watchUntil(
-            context, RateProfile.constant(RATE), Duration.ofSeconds(10), true, Map::of);
+        HealthGate.watchUntilFault(context, DOCUMENT.resolve(), Map::of);
 
     recorder.startRecording(loop.nanoTime());
     world.runFor(Math.round(maxDecisionSeconds * 1e9));
@@ -177,13 +177,42 @@ class ServiceHealthTest {
                 new LoadCounts(
                     Math.round(RATE * seconds), Math.round(RATE * seconds) - 70, 70, 0, 70));
     CompletableFuture<Void> passed =
-        HealthGate.watchUntil(
-            context, RateProfile.constant(RATE), Duration.ofSeconds(16), true, Map::of);
+        HealthGate.watchUntilFault(
+            context, DOCUMENT.withAssignment("faults.0.at=16s").resolve(), Map::of);
 
     recorder.startRecording(loop.nanoTime());
     world.runFor(SECONDS.toNanos(16));
 
     assertThat(passed).isCompletedExceptionally();
+  }
+
+  /**
+   * The rate rises from time zero, and every request from 3 s to {@code outageEndSeconds} is lost.
+   */
+  @ParameterizedTest
+  @CsvSource({"15, true", "25, false", "60, false"})
+  void checksTheSecondsBeforeAFaultThatFollowsARamp(int outageEndSeconds, boolean expectedHealthy) {
+    Scenario scenario =
+        DOCUMENT
+            .withAssignment("workload={rate_profile: [{at: 0s, rate: 100}, {at: 12s, rate: 120}]}")
+            .withAssignment("faults.0.at=30s")
+            .resolve();
+    RunContext context =
+        createContext(
+            seconds -> {
+              long requestCount = Math.round(RATE * seconds);
+              long lostCount =
+                  Math.round(RATE * Math.max(0, Math.min(seconds, outageEndSeconds) - 3));
+              return new LoadCounts(
+                  requestCount, requestCount - lostCount, lostCount, 0, lostCount);
+            });
+    CompletableFuture<Void> passed = HealthGate.watchUntilFault(context, scenario, Map::of);
+
+    recorder.startRecording(loop.nanoTime());
+    world.runFor(SECONDS.toNanos(30));
+
+    assertThat(passed).isDone();
+    assertThat(passed.isCompletedExceptionally()).isNotEqualTo(expectedHealthy);
   }
 
   /** 30 slow requests are answered at 13 s, and a surge loses 100 requests/s from 10 s on. */
@@ -204,8 +233,8 @@ class ServiceHealthTest {
                   0);
             });
     CompletableFuture<Void> passed =
-        HealthGate.watchUntil(
-            context, RateProfile.constant(RATE), Duration.ofSeconds(10), hasCommand, Map::of);
+        HealthGate.watchUntilFault(
+            context, (hasCommand ? DOCUMENT : SURGE_DOCUMENT).resolve(), Map::of);
 
     recorder.startRecording(loop.nanoTime());
     world.runFor(Math.round(maxDecisionSeconds * 1e9));
@@ -215,10 +244,7 @@ class ServiceHealthTest {
 
   @Test
   void recordsASurgeOnScheduleWhileTheHealthIsUndecided(@TempDir Path directory) throws Exception {
-    Scenario scenario =
-        DOCUMENT
-            .withAssignment("faults=[{at: 10s, type: surge, factor: 2, duration: 1s}]")
-            .resolve();
+    Scenario scenario = SURGE_DOCUMENT.resolve();
     ServiceUnderTest.Generators generators =
         new ServiceUnderTest.Generators(Futures::getCompleted, Map::of);
     try (ProcessGroup group = new ProcessGroup(directory, List.of(), event -> {});
