@@ -1,5 +1,6 @@
 package dev.marisol.proxy;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Deadline;
@@ -24,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request, from its admission to the end of its response.
+ * One request, from its admission until both its response and its body have ended. An upstream may
+ * answer first and read the body afterwards, so only an error response ends an upload.
  *
  * <p>It holds a permit of the gate until the head of the response arrives, so neither a download
  * nor an event stream counts as load. The permit is paused while the request's body arrives. The
@@ -33,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Exchange extends LoopMember implements RequestHandler, StartQueue.Entry {
-  /** The upstream keeps working for a client that has left, so its permit is kept for this long. */
+  /**
+   * An upstream may keep working for a client that has left. That is load for at most this long.
+   */
   private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
 
   private final ProxyLoop loop;
@@ -54,8 +58,19 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   private @Nullable Permit permit;
   private @Nullable UpstreamCall call;
   private boolean hasResponseBegun;
+
+  /** Whether the response has ended, and the exchange goes on only for the request's body. */
+  private boolean isOnlyUploading;
+
+  /** Whether the response's status is below 400, so that the upstream must get the whole body. */
+  private boolean isAccepted;
+
+  /** Whether the client left before a healthy upstream had to answer, which is no timeout. */
+  private boolean isCancelled;
+
   private long arrivalNanos;
   private long submissionNanos;
+  private long admissionNanos;
   private long progressNanos;
 
   Exchange(ProxyLoop loop, ClientStream client, ClientRequest request, RouteTable.Match match) {
@@ -112,10 +127,11 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     AdmissionRequest admission = new AdmissionRequest(context, match.route().getName(), 0);
     Permit immediate = controls.gate.tryAcquire(admission);
     if (immediate != null) {
+      admissionNanos = submissionNanos;
       applyDecision(immediate);
     } else {
       decision = controls.gate.acquireAsync(admission);
-      var unused = decision.thenAcceptAsync(this::applyDecision, loop.eventLoop);
+      var unused = decision.thenAcceptAsync(this::endWait, loop.eventLoop);
     }
   }
 
@@ -135,8 +151,13 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     return wait == null;
   }
 
-  private void applyDecision(Permit decided) {
+  private void endWait(Permit decided) {
     decision = null;
+    admissionNanos = NanoClock.SYSTEM.nanoTime();
+    applyDecision(decided);
+  }
+
+  private void applyDecision(Permit decided) {
     ShedReason reason = decided.getShedReason();
     if (client == null) {
       decided.discard();
@@ -189,6 +210,9 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
       call.writeBody();
     }
     updateClientReading();
+    if (isOnlyUploading) {
+      endAfterUpload();
+    }
   }
 
   /** Reads the request's body as fast as the upstream takes it. */
@@ -208,12 +232,47 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   }
 
   @Override
+  public void onInputClosed() {
+    if (call != null) {
+      call.forwardDisconnect();
+    }
+  }
+
+  /** The upstream learns of the disconnect at once, but the permit is kept while it may work. */
+  @Override
   public void onAbort() {
+    if (client == null) {
+      return;
+    }
     client = null;
     progressNanos = loop.getCoarseNanos();
-    if (permit == null || call == null || !call.hasStream() || isUploading()) {
+    if (call == null || !call.hasStream() || isUploading()) {
       end();
+    } else if (hasResponseBegun) {
+      call.setReading(true);
+      endAfterUpload();
+    } else if (permit == null) {
+      end();
+    } else {
+      isCancelled = context.deadline().getElapsedNanos() < loop.healthyLatencyNanos;
+      call.forwardDisconnect();
     }
+  }
+
+  /**
+   * Called if the upstream's stream ends without a response after the client has left. Node.js and
+   * others keep working all the same, and never report the end of that. The work is taken to last
+   * as long again as it has, but a cancelled request must not become overdue by that estimate.
+   */
+  void onAbandonedStreamEnd() {
+    long remainingNanos =
+        Math.min(
+            NanoClock.SYSTEM.nanoTime() - admissionNanos,
+            isCancelled
+                ? loop.healthyLatencyNanos - context.deadline().getElapsedNanos()
+                : ABANDONED_NANOS);
+    loop.eventLoop.schedule(
+        isCancelled ? (Runnable) this::end : this::endAsTimeout, remainingNanos, NANOSECONDS);
   }
 
   @Override
@@ -226,27 +285,62 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     if (!Responses.isInformational(head)) {
       recordResponse(head);
     }
+    if (isLast) {
+      recordResponseEnd();
+    }
     if (client != null) {
       client.writeHead(head, isLast);
     }
-    if (isLast) {
-      end();
+    if (isLast || (client == null && hasResponseBegun)) {
+      endAfterUpload();
     }
   }
 
   void onResponseContent(HttpContent content) {
     progressNanos = loop.getCoarseNanos();
-    boolean isLast = content instanceof LastHttpContent;
     if (client == null) {
       content.release();
-      end();
-      return;
+      if (!mustFinishUpload()) {
+        end();
+      }
+    } else if (content instanceof LastHttpContent) {
+      recordResponseEnd();
+      client.writeContent(content);
+      endAfterUpload();
+    } else {
+      client.writeContent(content);
+      if (call != null && client != null && !client.isWritable()) {
+        call.setReading(false);
+      }
     }
-    client.writeContent(content);
-    if (isLast) {
-      end();
-    } else if (call != null && client != null && !client.isWritable()) {
-      call.setReading(false);
+  }
+
+  private boolean mustFinishUpload() {
+    return isAccepted && call != null && call.isSending();
+  }
+
+  /** Must precede the write that ends the response. */
+  private void recordResponseEnd() {
+    isOnlyUploading = mustFinishUpload();
+    if (client != null && isOnlyUploading) {
+      client.deferEnd();
+    }
+  }
+
+  /** Ends the exchange, whose response needs no more work, once the upstream has the whole body. */
+  private void endAfterUpload() {
+    if (!mustFinishUpload()) {
+      onUploadEnd();
+    } else if (!isUploading()) {
+      Objects.requireNonNull(call).awaitRequestSent();
+    }
+  }
+
+  void onUploadEnd() {
+    ClientStream deferred = isOnlyUploading ? client : null;
+    end();
+    if (deferred != null) {
+      deferred.endExchange();
     }
   }
 
@@ -271,10 +365,13 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   private void recordResponse(HttpResponse head) {
     hasResponseBegun = true;
     int statusCode = head.status().code();
+    isAccepted = statusCode < HttpResponseStatus.BAD_REQUEST.code();
     HttpStatusClass statusClass = head.status().codeClass();
     if (permit != null) {
       boolean isLate = context.deadline().isExpired();
-      if (statusClass == HttpStatusClass.SERVER_ERROR || (isLate && client == null)) {
+      if (isCancelled && !isLate) {
+        permit.discard(); // The upstream may have answered early because of the disconnect.
+      } else if (statusClass == HttpStatusClass.SERVER_ERROR || (isLate && client == null)) {
         permit.closeAsFailure();
       } else if (statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
         permit.discard();
@@ -313,18 +410,25 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   @Override
   void checkTimeouts(long nowNanos) {
     long idleNanos = nowNanos - progressNanos - ProxyLoop.SWEEP_PERIOD_NANOS;
-    if (idleNanos
-        < (client == null ? ABANDONED_NANOS : controls.settings.idleTimeout().toNanos())) {
+    long timeoutNanos =
+        client == null && !hasResponseBegun ? ABANDONED_NANOS : loop.idleTimeoutNanos;
+    if (idleNanos < timeoutNanos
+        || (client != null && hasResponseBegun && client.hasSentWithin(timeoutNanos))
+        || (call != null && call.hasSentWithin(timeoutNanos))) {
       return;
     }
     if (hasResponseBegun || (isUploading() && call != null && call.isWritable())) {
       sendProblem(Problem.BODY_TIMEOUT);
     } else {
-      if (call != null) {
-        call.recordTimeout();
-      }
-      onUpstreamFailure(Problem.UPSTREAM_TIMEOUT);
+      endAsTimeout();
     }
+  }
+
+  private void endAsTimeout() {
+    if (call != null) {
+      call.recordTimeout();
+    }
+    onUpstreamFailure(Problem.UPSTREAM_TIMEOUT);
   }
 
   private void sendProblem(Problem problem) {

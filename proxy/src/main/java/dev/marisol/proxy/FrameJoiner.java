@@ -25,7 +25,9 @@ final class FrameJoiner extends ChannelOutboundHandlerAdapter {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     ByteBuf bytes = (ByteBuf) message;
-    if (bytes.readableBytes() > MAX_COPIED_BYTES) {
+    // After the close, no flush would ever release a new buffer.
+    if (bytes.readableBytes() > MAX_COPIED_BYTES
+        || (buffer == null && !context.channel().isOpen())) {
       writeBuffer(context);
       context.write(bytes, promise);
       return;

@@ -1,12 +1,13 @@
 package dev.marisol.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -27,11 +28,24 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.x connection from a client. Pipelined requests are answered one at a time. */
+/**
+ * An HTTP/1.x connection from a client. Pipelined requests are answered one at a time.
+ *
+ * <p>A client that has left and one that has only closed its output both send a FIN. They differ
+ * once they get data, which the first answers with a reset. So after a FIN, the connection sends
+ * the first bytes of the status line early, one at a time. Epoll reports a reset at once, and on
+ * NIO it fails the next of these writes.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http1ClientConnection extends ChannelInboundHandlerAdapter implements ClientStream {
   /** Closing with unread input resets the connection, which can destroy the response. */
   private static final long LINGER_NANOS = SECONDS.toNanos(5);
+
+  /** The reset takes a round trip, so the delay between those writes grows by this factor. */
+  private static final int PROBE_BACKOFF_FACTOR = 3;
+
+  /** A response without a length that pauses for this long after a FIN awaits an event. */
+  private static final long STREAM_PAUSE_MILLIS = 50;
 
   private static final Problem MALFORMED =
       Problem.createBadRequest("the request is malformed, or its framing is ambiguous");
@@ -72,7 +86,12 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   private boolean isKeptAlive;
   private boolean awaitsContinue;
   private boolean hasResponseBegun;
+  private boolean hasResponseLength;
+  private int writtenContentCount;
+  private boolean isEndDeferred;
+  private boolean isInputClosed;
   private boolean isClosing;
+  private boolean isLingering;
   private boolean resetsOnClose;
   private long idleSinceNanos;
 
@@ -92,6 +111,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
         new HttpRequestDecoder(Limits.createDecoderConfig()),
         connection);
     connection.writer.attachTo(channel.pipeline());
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     loop.addMember(connection.member);
   }
 
@@ -120,6 +140,62 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       }
       readPart(part);
     }
+    if (isInputClosed) {
+      handleInputEnd();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      handleInputEnd();
+    }
+  }
+
+  /** Runs after the client's FIN, and again whenever a later pipelined request could start. */
+  private void handleInputEnd() {
+    RequestHandler current = handler;
+    if (isLingering) {
+      channel.close();
+    } else if (current == null) {
+      if (backlog.isEmpty() && !isClosing) {
+        closeAfterWrites(/* lingers= */ false);
+      }
+    } else if (isReadingBody && !hasResponseBegun) {
+      abortHandler();
+      closeAfterWrites(/* lingers= */ false);
+    } else if (isReadingBody) {
+      current.onInputClosed();
+    } else if (!hasResponseBegun) {
+      probeClient(current, /* nextDelayMillis= */ 1);
+    } else if (!hasResponseLength) {
+      forwardInputEndIfPaused(current);
+    }
+  }
+
+  private void probeClient(RequestHandler probed, long nextDelayMillis) {
+    if (handler == probed && !hasResponseBegun && writer.trySendPrefixByte()) {
+      loop.eventLoop.schedule(
+          () -> probeClient(probed, PROBE_BACKOFF_FACTOR * nextDelayMillis),
+          nextDelayMillis,
+          MILLISECONDS);
+    }
+  }
+
+  /** The writes of a response that is moving show by themselves whether the client has left. */
+  private void forwardInputEndIfPaused(RequestHandler current) {
+    int contentCount = writtenContentCount;
+    loop.eventLoop.schedule(
+        () -> {
+          if (handler == current
+              && writtenContentCount == contentCount
+              && !Transport.hasUnsentBytes(channel)) {
+            current.onInputClosed();
+          }
+        },
+        STREAM_PAUSE_MILLIS,
+        MILLISECONDS);
   }
 
   private void readPart(HttpObject part) {
@@ -218,8 +294,8 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
 
   private void addFramingHeaders(HttpResponse head, boolean isLast) {
     HeaderList headers = HeaderList.of(head);
-    if (!headers.contains(HttpHeaderNames.CONTENT_LENGTH)
-        && !Responses.isBodiless(head, isHeadRequest)) {
+    hasResponseLength = headers.contains(HttpHeaderNames.CONTENT_LENGTH);
+    if (!hasResponseLength && !Responses.isBodiless(head, isHeadRequest)) {
       if (isLast) {
         headers.addValid(HttpHeaderNames.CONTENT_LENGTH, HttpHeaderValues.ZERO);
       } else if (isHttp10) {
@@ -253,20 +329,28 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   public void writeContent(HttpContent content) {
     boolean isLast = content instanceof LastHttpContent;
     writer.writeContent(content);
-    if (isLast) {
-      endResponse();
+    writtenContentCount++;
+    if (isLast && !isEndDeferred) {
+      endExchange();
     }
   }
 
+  @Override
+  public void deferEnd() {
+    isEndDeferred = true;
+  }
+
   /** The rest of a body that is still arriving is discarded. */
-  private void endResponse() {
+  @Override
+  public void endExchange() {
     handler = null;
+    isEndDeferred = false;
     hasResponseBegun = false;
     isHeadRequest = false;
     idleSinceNanos = loop.getCoarseNanos();
     if (!isKeptAlive) {
       closeAfterWrites(/* lingers= */ isReadingBody || !backlog.isEmpty());
-    } else if (backlog.isEmpty()) {
+    } else if (backlog.isEmpty() && !isInputClosed) {
       setReading(true);
     } else {
       loop.eventLoop.execute(this::readBacklog);
@@ -277,13 +361,14 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     isClosing = true;
     releaseBacklog();
     setReading(true);
-    channel
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+    writer
+        .awaitWrites()
         .addListener(
             written -> {
               setResetOnClose(resetsOnClose && !written.isSuccess());
-              if (lingers && written.isSuccess()) {
-                idleSinceNanos = loop.getCoarseNanos() - Limits.CLIENT_IDLE_NANOS + LINGER_NANOS;
+              if (lingers && written.isSuccess() && !isInputClosed) {
+                isLingering = true;
+                idleSinceNanos = loop.getCoarseNanos();
                 ((DuplexChannel) channel).shutdownOutput();
               } else {
                 channel.close();
@@ -294,7 +379,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   @Override
   public void switchProtocols(HttpResponse response, Channel upstream) {
     handler = null;
-    if (!backlog.isEmpty()) {
+    if (!backlog.isEmpty() || isInputClosed) {
       // RFC 6455 forbids sending before the handshake ends, and those bytes were decoded as HTTP.
       upstream.close();
       abort();
@@ -304,7 +389,13 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     writer.writeHead(response);
     writer.flushNow();
     loop.removeMember(member);
-    Tunnel.joinChannels(channel, upstream);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    Tunnel.joinChannels(channel, upstream, loop);
+  }
+
+  @Override
+  public boolean hasSentWithin(long periodNanos) {
+    return Transport.hasSentWithin(channel, periodNanos);
   }
 
   @Override
@@ -339,6 +430,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     if (!channel.isWritable()) {
       return;
     }
+    idleSinceNanos = loop.getCoarseNanos();
     if (handler != null) {
       handler.onWritable();
     } else if (!backlog.isEmpty()) {
@@ -372,9 +464,13 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       return;
     }
     long idleNanos = nowNanos - idleSinceNanos;
-    if (idleNanos >= Limits.CLIENT_IDLE_NANOS) {
+    long timeoutNanos =
+        isLingering
+            ? LINGER_NANOS
+            : Transport.hasUnsentBytes(channel) ? loop.idleTimeoutNanos : Limits.CLIENT_IDLE_NANOS;
+    if (idleNanos >= timeoutNanos + ProxyLoop.SWEEP_PERIOD_NANOS && !hasSentWithin(timeoutNanos)) {
       abort();
-    } else if (!isClosing && idleNanos >= loop.getClientIdleNanos()) {
+    } else if (loop.isDraining() && !isClosing && idleNanos >= loop.getClientIdleNanos()) {
       closeAfterWrites(/* lingers= */ false);
     }
   }

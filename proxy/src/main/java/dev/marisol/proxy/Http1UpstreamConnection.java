@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.List;
@@ -25,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection to an upstream, which carries one request at a time. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
-final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
-    implements MessageStream<HttpRequest> {
+final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter implements UpstreamStream {
   private final Channel channel;
   private final ProxyLoop loop;
   private final UpstreamPool pool;
@@ -39,6 +40,12 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   private boolean isReading = true;
   private boolean isHeadRequest;
   private boolean isRequestComplete;
+  private long writtenBodyBytes;
+
+  /** Whether the response has ended, and the connection stays open only to send the request. */
+  private boolean isResponseComplete;
+
+  private boolean isOutputClosed;
   private boolean isKeptAlive;
   private boolean isReturning;
   private boolean isIdle;
@@ -53,10 +60,10 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
         throws Exception {
-      if (listener == null) {
+      if (listener == null || isResponseComplete) {
         // Bytes beyond a response would become the response to another client's request.
         input.skipBytes(input.readableBytes());
-        abort();
+        failStream();
       } else {
         super.decode(context, input, output);
       }
@@ -106,6 +113,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   public void writeHead(HttpRequest head, boolean isLast) {
     isHeadRequest = head.method().equals(HttpMethod.HEAD);
     isRequestComplete = isLast;
+    writtenBodyBytes = 0;
     if (Objects.requireNonNull(listener).getRequest().isWebSocket()) {
       HopHeaders.addWebSocketUpgrade(head);
     }
@@ -121,7 +129,47 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   @Override
   public void writeContent(HttpContent content) {
     isRequestComplete = content instanceof LastHttpContent;
+    writtenBodyBytes += content.content().readableBytes();
     writer.writeContent(content);
+  }
+
+  /** An HTTP/2 client may end its stream some time after the last byte of the stated length. */
+  @Override
+  public boolean isSending() {
+    ClientRequest request = listener == null ? null : listener.getRequest();
+    return request != null
+        && request.hasBody()
+        && (Transport.hasUnsentBytes(channel)
+            || !(isRequestComplete
+                || writtenBodyBytes == HttpUtil.getContentLength(request.head(), -1L)));
+  }
+
+  @Override
+  public void awaitRequestSent() {
+    UpstreamListener current = listener;
+    writer
+        .awaitWrites()
+        .addListener(
+            written -> {
+              if (current != null && listener == current && written.isSuccess()) {
+                current.onUploadEnd();
+              } else if (listener == current) {
+                failStream();
+              }
+            });
+  }
+
+  @Override
+  public void forwardDisconnect() {
+    if (!isOutputClosed) {
+      isOutputClosed = true;
+      writer.awaitWrites().addListener(written -> ((DuplexChannel) channel).shutdownOutput());
+    }
+  }
+
+  @Override
+  public boolean hasSentWithin(long periodNanos) {
+    return Transport.hasSentWithin(channel, periodNanos);
   }
 
   @Override
@@ -151,8 +199,8 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     if (current == null) {
       ReferenceCountUtil.release(message);
     } else if (((HttpObject) message).decoderResult().isFailure()
-        || (hasFailed && !channel.isActive() && message == LastHttpContent.EMPTY_LAST_CONTENT)) {
-      // The decoder ends a body without a length when the connection closes, even by a reset.
+        || (message == LastHttpContent.EMPTY_LAST_CONTENT && isClosedAbruptly())) {
+      // The decoder ends a body without a length however the connection closes.
       ReferenceCountUtil.release(message);
       failStream();
     } else if (message instanceof HttpResponse head) {
@@ -160,6 +208,15 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
     } else {
       readContent((HttpContent) message, current);
     }
+  }
+
+  /** Returns whether it closed by a reset, or without TLS's close_notify (RFC 9112, 9.8). */
+  private boolean isClosedAbruptly() {
+    if (channel.isActive()) {
+      return false;
+    }
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null ? hasFailed : !tls.sslCloseFuture().isSuccess();
   }
 
   private void readHead(HttpResponse head, UpstreamListener current) {
@@ -202,7 +259,10 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   }
 
   private void endResponse() {
-    if (isKeptAlive && isRequestComplete && !hasFailed) {
+    if (isSending()) {
+      isResponseComplete = true;
+      setReading(true);
+    } else if (isKeptAlive && isRequestComplete && !hasFailed && !isOutputClosed) {
       listener = null;
       isReturning = true;
       setReading(true);
@@ -231,7 +291,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     hasFailed = true;
     // After a failed write the response may still be readable. A failed read closes the channel.
-    if (listener == null || !(cause instanceof IOException)) {
+    if (listener == null || isResponseComplete || !(cause instanceof IOException)) {
       ProxyLoop.logUnexpectedFailure(cause);
       failStream();
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -38,12 +40,18 @@ final class Http1Writer<H extends HttpMessage> {
 
   private static final byte[] REQUEST_LINE_END = " HTTP/1.1\r\n".getBytes(ISO_8859_1);
 
+  /** Every response of the proxy begins with these bytes. */
+  private static final byte[] STATUS_LINE_PREFIX = "HTTP/1.1 ".getBytes(ISO_8859_1);
+
   final HttpObjectEncoder<H> encoder;
   private final BiFunction<H, LastHttpContent, FullHttpMessage> joiner;
   private final ProxyLoop.DeferredFlush flush;
   private @Nullable ChannelHandlerContext context;
   private @Nullable H heldHead;
   private int copiedBytes;
+
+  /** The bytes of {@link #STATUS_LINE_PREFIX} that were sent ahead of the next head. */
+  private int sentPrefixLength;
 
   private Http1Writer(
       ProxyLoop loop,
@@ -90,6 +98,13 @@ final class Http1Writer<H extends HttpMessage> {
         loop,
         writer ->
             new HttpResponseEncoder() {
+              @Override
+              protected void encodeInitialLine(ByteBuf buffer, HttpResponse head) throws Exception {
+                super.encodeInitialLine(buffer, head);
+                buffer.skipBytes(writer.sentPrefixLength);
+                writer.sentPrefixLength = 0;
+              }
+
               @Override
               protected boolean isContentAlwaysEmpty(HttpResponse head) {
                 return isHeadRequest.getAsBoolean() || super.isContentAlwaysEmpty(head);
@@ -139,6 +154,28 @@ final class Http1Writer<H extends HttpMessage> {
       encodePart(content);
     }
     flush.request();
+  }
+
+  /**
+   * Sends one more byte of the next response's status line, which must not be known yet. Returns
+   * false if the bytes that all responses have in common are used up.
+   */
+  boolean trySendPrefixByte() {
+    if (sentPrefixLength == STATUS_LINE_PREFIX.length) {
+      return false;
+    }
+    ChannelHandlerContext encoderContext = Objects.requireNonNull(context);
+    var unused =
+        encoderContext.writeAndFlush(
+            Unpooled.wrappedBuffer(STATUS_LINE_PREFIX, sentPrefixLength++, 1),
+            encoderContext.voidPromise());
+    return true;
+  }
+
+  /** Flushes, and returns a future that completes once the socket has taken all earlier writes. */
+  ChannelFuture awaitWrites() {
+    encodeHeldHead();
+    return Objects.requireNonNull(context).writeAndFlush(Unpooled.EMPTY_BUFFER);
   }
 
   void flushNow() {

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.ReferenceCountUtil;
@@ -21,46 +22,101 @@ import java.util.Objects;
 /** An HTTP/2 connection from a client. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http2ClientConnection extends Http2Endpoint {
-  /** Bounds the request bodies that one connection can make the proxy hold. */
-  private static final int CONNECTION_WINDOW_BYTES = 16 * Limits.STREAM_WINDOW_BYTES;
+  /** Each stream begins with this window, which bounds what a stalled upload holds here. */
+  private static final int INITIAL_WINDOW_BYTES = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+
+  /** This many large uploads at a time get {@link Limits#STREAM_WINDOW_BYTES}, for throughput. */
+  private static final int MAX_LARGE_WINDOW_COUNT = 16;
+
+  /**
+   * Netty renews a window once half of it is consumed. This one is over twice the sum of all
+   * streams' windows, so stalled streams can never use it up.
+   */
+  private static final int CONNECTION_WINDOW_BYTES =
+      2 * Limits.MAX_STREAMS_PER_CONNECTION * Limits.STREAM_WINDOW_BYTES;
 
   /** The time for requests that crossed the first GOAWAY to arrive. */
   private static final long GOAWAY_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final RequestRewriter rewriter;
+  private int largeWindowCount;
   private boolean isDraining;
   private boolean isOutputClosed;
   private long drainStartNanos;
 
   private final class RequestStream extends EndpointStream<RequestHandler> implements ClientStream {
-    RequestStream(int id) {
+    private long receivedBytes;
+    private boolean hasLargeWindow;
+    private boolean isRequestComplete;
+    private boolean isEndDeferred;
+
+    RequestStream(int id, boolean isRequestComplete) {
       super(id);
+      this.isRequestComplete = isRequestComplete;
     }
 
     @Override
     void readContent(HttpContent content) {
+      isRequestComplete = content instanceof LastHttpContent;
+      receivedBytes += content.content().readableBytes();
+      if (receivedBytes > INITIAL_WINDOW_BYTES / 2
+          && !hasLargeWindow
+          && largeWindowCount < MAX_LARGE_WINDOW_COUNT) {
+        hasLargeWindow = true;
+        largeWindowCount++;
+        enlargeWindow(connection.stream(id), Limits.STREAM_WINDOW_BYTES - INITIAL_WINDOW_BYTES);
+      }
       Objects.requireNonNull(getListener()).onContent(content);
     }
 
     @Override
     public void writeHead(HttpResponse head, boolean isLast) {
-      if (isLast) {
+      boolean endsExchange = isLast && !isEndDeferred;
+      if (endsExchange) {
         detachListener();
       }
       writeHeaders(Http2Messages.writeResponse(head), isLast);
+      if (endsExchange) {
+        endExchange();
+      }
     }
 
     @Override
     public void writeContent(HttpContent content) {
-      if (content instanceof LastHttpContent) {
+      boolean endsExchange = content instanceof LastHttpContent && !isEndDeferred;
+      if (endsExchange) {
         detachListener();
       }
       super.writeContent(content);
+      if (endsExchange) {
+        endExchange();
+      }
+    }
+
+    @Override
+    public void deferEnd() {
+      isEndDeferred = true;
+    }
+
+    /** Once the response is sent, asks the client to stop sending (RFC 9113, section 8.1). */
+    @Override
+    public void endExchange() {
+      detachListener();
+      if (!isRequestComplete) {
+        Objects.requireNonNull(getLastWrite())
+            .addListener(written -> loop.eventLoop.execute(() -> sendReset(Http2Error.NO_ERROR)));
+      }
+    }
+
+    @Override
+    void onClosed() {
+      largeWindowCount -= hasLargeWindow ? 1 : 0;
+      super.onClosed();
     }
   }
 
   private Http2ClientConnection(Channel channel, ProxyLoop loop) {
-    super(channel, loop, /* isServer= */ true);
+    super(channel, loop, /* isServer= */ true, INITIAL_WINDOW_BYTES);
     rewriter = new RequestRewriter(channel, loop.controls.settings);
   }
 
@@ -81,7 +137,7 @@ final class Http2ClientConnection extends Http2Endpoint {
       }
       return;
     }
-    RequestStream stream = new RequestStream(streamId);
+    RequestStream stream = new RequestStream(streamId, isLast);
     registerStream(connection.stream(streamId), stream);
     HttpRequest head = Http2Messages.readRequest(headers);
     Problem problem = rewriter.findProblem(head);
@@ -98,8 +154,13 @@ final class Http2ClientConnection extends Http2Endpoint {
 
   /** A drain sends two GOAWAY frames, as RFC 9113 recommends in section 6.8. */
   private void checkTimeouts(long nowNanos) {
+    resetStalledStreams();
     if (getIdleNanos(nowNanos) >= Limits.CLIENT_IDLE_NANOS) {
-      channel.close();
+      if (!Transport.hasSentWithin(channel, Limits.CLIENT_IDLE_NANOS - GOAWAY_DELAY_NANOS)) {
+        channel.close();
+      } else if (!isOutputClosed) {
+        closeOutput(); // The client may still be reading a response from the kernel's buffer.
+      }
     } else if (loop.isDraining() && !isDraining) {
       isDraining = true;
       drainStartNanos = nowNanos;

@@ -2,6 +2,7 @@ package dev.marisol.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
@@ -37,6 +39,12 @@ abstract class Http2Endpoint extends Http2EventAdapter {
    */
   private static final int MAX_RESETS_PER_SECOND = 2000;
 
+  /** Empty DATA frames are legal. Netty's default ends the connection at the third in a row. */
+  private static final int MAX_EMPTY_FRAME_COUNT = 1000;
+
+  /** Turns off one of Netty's limits. They guard against clients, and an upstream is trusted. */
+  private static final int NO_LIMIT = 0;
+
   final ProxyLoop loop;
   final Channel channel;
   final Http2Connection connection;
@@ -45,12 +53,13 @@ abstract class Http2Endpoint extends Http2EventAdapter {
   private final ProxyLoop.DeferredFlush flush;
   private @Nullable ChannelHandlerContext context;
 
-  /** The number of streams that have a listener. */
-  private int exchangeCount;
-
+  /** When a stream last closed. */
   private long idleSinceNanos;
 
-  /** One stream. It has a listener from the start of its exchange to the end. */
+  /**
+   * One stream. It has a listener from the start of its exchange to the end, and may stay open
+   * after that until the peer has taken its last bytes.
+   */
   abstract class EndpointStream<L extends StreamListener> {
     final int id;
     private @Nullable L listener;
@@ -58,8 +67,15 @@ abstract class Http2Endpoint extends Http2EventAdapter {
     private int unconsumedBytes;
     private int unsentBytes;
 
+    /** When the stream was opened, lost its listener, or got more window from the peer. */
+    private long progressNanos;
+
+    /** The write of the frame that ends the outbound message, or null before that. */
+    private @Nullable ChannelFuture lastWrite;
+
     EndpointStream(int id) {
       this.id = id;
+      progressNanos = loop.getCoarseNanos();
     }
 
     @Nullable L getListener() {
@@ -68,7 +84,10 @@ abstract class Http2Endpoint extends Http2EventAdapter {
 
     void attachListener(L newListener) {
       listener = newListener;
-      exchangeCount++;
+    }
+
+    @Nullable ChannelFuture getLastWrite() {
+      return lastWrite;
     }
 
     /** Returns the listener, if any, which gets no further event. Further input is discarded. */
@@ -76,8 +95,7 @@ abstract class Http2Endpoint extends Http2EventAdapter {
       L previous = listener;
       if (previous != null) {
         listener = null;
-        exchangeCount--;
-        idleSinceNanos = loop.getCoarseNanos();
+        progressNanos = loop.getCoarseNanos();
         setReading(true);
       }
       return previous;
@@ -95,7 +113,11 @@ abstract class Http2Endpoint extends Http2EventAdapter {
     }
 
     void writeHeaders(Http2Headers headers, boolean isLast) {
-      handler.encoder().writeHeaders(getContext(), id, headers, 0, isLast, channel.newPromise());
+      ChannelPromise promise = channel.newPromise();
+      if (isLast) {
+        lastWrite = promise;
+      }
+      handler.encoder().writeHeaders(getContext(), id, headers, 0, isLast, promise);
       flush.request();
     }
 
@@ -106,6 +128,7 @@ abstract class Http2Endpoint extends Http2EventAdapter {
         trackUnsentBytes(bytes.readableBytes(), promise);
         handler.encoder().writeData(getContext(), id, bytes, 0, false, promise);
       } else if (last.trailingHeaders().isEmpty()) {
+        lastWrite = promise;
         handler.encoder().writeData(getContext(), id, bytes, 0, true, promise);
       } else {
         if (bytes.isReadable()) {
@@ -134,6 +157,17 @@ abstract class Http2Endpoint extends Http2EventAdapter {
       return unsentBytes < Limits.MAX_BUFFERED_BYTES;
     }
 
+    /** A stream that has window and still holds data waits for the connection as a whole. */
+    public boolean hasSentWithin(long periodNanos) {
+      Http2Stream stream = connection.stream(id);
+      Http2RemoteFlowController flowController = connection.remote().flowController();
+      return loop.getCoarseNanos() - progressNanos < periodNanos + ProxyLoop.SWEEP_PERIOD_NANOS
+          || (stream != null
+              && (unsentBytes > 0 || (lastWrite != null && !lastWrite.isDone()))
+              && flowController.windowSize(stream) > 0
+              && Transport.hasSentWithin(channel, periodNanos));
+    }
+
     public void setReading(boolean newValue) {
       isReading = newValue;
       if (isReading && unconsumedBytes > 0) {
@@ -145,16 +179,19 @@ abstract class Http2Endpoint extends Http2EventAdapter {
 
     public void abort() {
       detachListener();
-      handler.resetStream(
-          getContext(),
-          id,
-          (connection.isServer() ? Http2Error.INTERNAL_ERROR : Http2Error.CANCEL).code(),
-          channel.newPromise());
-      flush.request();
+      sendReset(connection.isServer() ? Http2Error.INTERNAL_ERROR : Http2Error.CANCEL);
+    }
+
+    /** Does nothing if the stream has closed. */
+    void sendReset(Http2Error error) {
+      if (connection.stream(id) != null) {
+        handler.resetStream(getContext(), id, error.code(), channel.newPromise());
+        flush.request();
+      }
     }
   }
 
-  Http2Endpoint(Channel channel, ProxyLoop loop, boolean isServer) {
+  Http2Endpoint(Channel channel, ProxyLoop loop, boolean isServer, int streamWindowBytes) {
     this.channel = channel;
     this.loop = loop;
     flush = loop.new DeferredFlush(channel::flush);
@@ -171,15 +208,17 @@ abstract class Http2Endpoint extends Http2EventAdapter {
         new Http2Settings()
             .maxConcurrentStreams(Limits.MAX_STREAMS_PER_CONNECTION)
             .maxHeaderListSize(Limits.MAX_HEADER_BYTES)
-            .initialWindowSize(Limits.STREAM_WINDOW_BYTES);
+            .initialWindowSize(streamWindowBytes);
     handler =
         new Http2ConnectionHandlerBuilder()
             .connection(connection)
             .frameListener(this)
             .initialSettings(isServer ? settings : settings.pushEnabled(false))
             .validateHeaders(true)
-            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
-            .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .decoderEnforceMaxRstFramesPerWindow(isServer ? MAX_RESETS_PER_SECOND : NO_LIMIT, 1)
+            .encoderEnforceMaxRstFramesPerWindow(isServer ? MAX_RESETS_PER_SECOND : NO_LIMIT, 1)
+            .decoderEnforceMaxConsecutiveEmptyDataFrames(
+                isServer ? MAX_EMPTY_FRAME_COUNT : NO_LIMIT)
             .gracefulShutdownTimeoutMillis(0)
             .build();
     connection.addListener(this);
@@ -189,14 +228,14 @@ abstract class Http2Endpoint extends Http2EventAdapter {
   void addToPipeline(int windowBytes) {
     ClosingHandler.addHandlers(channel.pipeline(), new FrameJoiner(), handler);
     context = channel.pipeline().context(handler);
+    enlargeWindow(connection.connectionStream(), windowBytes - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+  }
+
+  void enlargeWindow(Http2Stream stream, int addedBytes) {
     try {
-      connection
-          .local()
-          .flowController()
-          .incrementWindowSize(
-              connection.connectionStream(), windowBytes - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+      connection.local().flowController().incrementWindowSize(stream, addedBytes);
     } catch (Http2Exception failure) {
-      handler.onError(context, /* outbound= */ true, failure);
+      handler.onError(getContext(), /* outbound= */ true, failure);
     }
     flush.request();
   }
@@ -205,9 +244,27 @@ abstract class Http2Endpoint extends Http2EventAdapter {
     return Objects.requireNonNull(context);
   }
 
-  /** Returns for how long no stream has had an exchange. */
+  /** Returns for how long no stream has been open. */
   long getIdleNanos(long nowNanos) {
-    return exchangeCount > 0 ? 0 : nowNanos - idleSinceNanos;
+    return connection.numActiveStreams() > 0 ? 0 : nowNanos - idleSinceNanos;
+  }
+
+  /** Applies the idle timeout to the streams that have no exchange to do that. */
+  void resetStalledStreams() {
+    try {
+      connection.forEachActiveStream(
+          stream -> {
+            EndpointStream<?> state = stream.getProperty(streamKey);
+            if (state != null
+                && state.listener == null
+                && !state.hasSentWithin(loop.idleTimeoutNanos)) {
+              state.abort();
+            }
+            return true;
+          });
+    } catch (Http2Exception failure) {
+      handler.onError(getContext(), /* outbound= */ true, failure);
+    }
   }
 
   void registerStream(Http2Stream stream, EndpointStream<?> state) {
@@ -257,7 +314,7 @@ abstract class Http2Endpoint extends Http2EventAdapter {
       ChannelHandlerContext unused, int streamId, ByteBuf data, int padding, boolean isLast) {
     int byteCount = data.readableBytes();
     EndpointStream<?> stream = findStream(streamId, EndpointStream.class);
-    if (stream == null || stream.listener == null) {
+    if (stream == null || stream.listener == null || (byteCount == 0 && !isLast)) {
       return byteCount + padding;
     }
     ByteBuf bytes = data.retainedSlice();
@@ -270,7 +327,16 @@ abstract class Http2Endpoint extends Http2EventAdapter {
   }
 
   @Override
+  public void onWindowUpdateRead(ChannelHandlerContext unused, int streamId, int addedBytes) {
+    EndpointStream<?> stream = findStream(streamId, EndpointStream.class);
+    if (stream != null) {
+      stream.progressNanos = loop.getCoarseNanos();
+    }
+  }
+
+  @Override
   public void onStreamClosed(Http2Stream stream) {
+    idleSinceNanos = loop.getCoarseNanos();
     EndpointStream<?> state = stream.getProperty(streamKey);
     if (state != null) {
       state.unconsumedBytes = 0;

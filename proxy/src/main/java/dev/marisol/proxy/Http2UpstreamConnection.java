@@ -3,6 +3,7 @@ package dev.marisol.proxy;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
@@ -37,11 +38,13 @@ final class Http2UpstreamConnection extends Http2Endpoint {
   private @Nullable Consumer<@Nullable Http2UpstreamConnection> onReady;
 
   private final class ResponseStream extends EndpointStream<UpstreamListener>
-      implements MessageStream<HttpRequest> {
+      implements UpstreamStream {
     private boolean isHeadRequest;
-    private boolean isRequestComplete;
     private boolean hasFinalHead;
-    private boolean isRefused;
+    private boolean isResponseComplete;
+
+    /** The error code of the server's RST_STREAM, or null if it has sent none. */
+    private @Nullable Http2Error resetError;
 
     /** Netty accepts a response that states a length and then has no data at all. */
     private boolean awaitsData;
@@ -53,7 +56,6 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     @Override
     public void writeHead(HttpRequest head, boolean isLast) {
       isHeadRequest = head.method().equals(HttpMethod.HEAD);
-      isRequestComplete = isLast;
       writeHeaders(Http2Messages.writeRequest(head, scheme), isLast);
       Http2Stream stream = connection.stream(id);
       if (stream != null) {
@@ -64,9 +66,48 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     }
 
     @Override
-    public void writeContent(HttpContent content) {
-      isRequestComplete = content instanceof LastHttpContent;
-      super.writeContent(content);
+    public boolean isSending() {
+      return getListener() != null && !isRequestSent();
+    }
+
+    private boolean isRequestSent() {
+      ChannelFuture lastWrite = getLastWrite();
+      return lastWrite != null && lastWrite.isSuccess();
+    }
+
+    /** A stream whose two messages are complete closes by itself. */
+    @Override
+    public void abort() {
+      if (getListener() != null || !isResponseComplete || !isRequestSent()) {
+        super.abort();
+      }
+    }
+
+    @Override
+    public void awaitRequestSent() {
+      Objects.requireNonNull(getLastWrite()).addListener(written -> endUpload(written.isSuccess()));
+    }
+
+    /** A server that needs no more of the request says so with NO_ERROR (RFC 9113, 8.1). */
+    private void endUpload(boolean isSent) {
+      UpstreamListener current = detachListener();
+      if (current != null && (isSent || resetError == Http2Error.NO_ERROR)) {
+        current.onUploadEnd();
+      } else if (current != null) {
+        failStream(current);
+      }
+    }
+
+    /** A complete request that the server has begun to answer is sent first. */
+    @Override
+    public void forwardDisconnect() {
+      ChannelFuture lastWrite = getLastWrite();
+      UpstreamListener current = getListener();
+      if (hasFinalHead && lastWrite != null && !lastWrite.isDone()) {
+        lastWrite.addListener(written -> forwardDisconnect());
+      } else if (current != null) {
+        failStream(current);
+      }
     }
 
     void readHead(HttpResponse head, boolean isLast, UpstreamListener current) {
@@ -86,6 +127,10 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     @Override
     void readContent(HttpContent content) {
       UpstreamListener current = Objects.requireNonNull(getListener());
+      if (isResponseComplete) { // A response that can have no body ends with its head.
+        content.release();
+        return;
+      }
       boolean isLast = content instanceof LastHttpContent;
       awaitsData &= !content.content().isReadable();
       if (!hasFinalHead || (isLast && awaitsData)) {
@@ -100,9 +145,9 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     }
 
     private void endResponse() {
-      detachListener();
-      if (!isRequestComplete) {
-        abort();
+      isResponseComplete = true;
+      if (!isSending()) {
+        detachListener();
       }
     }
 
@@ -116,9 +161,16 @@ final class Http2UpstreamConnection extends Http2Endpoint {
       UpstreamListener current = getListener();
       boolean isBeyondGoAway =
           connection.goAwayReceived() && id > connection.local().lastStreamKnownByPeer();
+      boolean isRefused = resetError == Http2Error.REFUSED_STREAM;
       if (current != null && !hasFinalHead && (isRefused || isBeyondGoAway)) {
         detachListener();
         current.onNotProcessed();
+      } else if (current != null && isResponseComplete) {
+        if (getLastWrite() == null) {
+          endUpload(/* isSent= */ false);
+        } else {
+          awaitRequestSent();
+        }
       } else {
         super.onClosed();
       }
@@ -126,7 +178,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
   }
 
   private Http2UpstreamConnection(Channel channel, ProxyLoop loop, Upstream upstream) {
-    super(channel, loop, /* isServer= */ false);
+    super(channel, loop, /* isServer= */ false, Limits.STREAM_WINDOW_BYTES);
     scheme = (upstream.address.usesTls() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
   }
 
@@ -181,6 +233,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
 
   /** Closes the connection if it has been idle for too long, and returns whether it is closed. */
   boolean closeIfIdle(long nowNanos) {
+    resetStalledStreams();
     if (getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS) {
       channel.close();
     }
@@ -205,7 +258,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
   public void onRstStreamRead(ChannelHandlerContext unused, int streamId, long errorCode) {
     ResponseStream stream = findStream(streamId, ResponseStream.class);
     if (stream != null) {
-      stream.isRefused = errorCode == Http2Error.REFUSED_STREAM.code();
+      stream.resetError = Http2Error.valueOf(errorCode);
     }
   }
 }

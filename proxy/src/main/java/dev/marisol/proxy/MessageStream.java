@@ -24,6 +24,14 @@ interface MessageStream<H extends HttpMessage> {
   /** Returns false while {@link Limits#MAX_BUFFERED_BYTES} or more are unsent. */
   boolean isWritable();
 
+  /**
+   * Returns whether the peer has taken any bytes in the last {@code periodNanos}. A slow peer does
+   * so long before the stream becomes writable again. It may cost a system call.
+   */
+  default boolean hasSentWithin(long periodNanos) {
+    return false;
+  }
+
   /** Stops or resumes reading the peer's body. Content that is already read is still delivered. */
   void setReading(boolean isReading);
 

@@ -35,6 +35,11 @@ final class ProxyLoop {
   final EventLoop eventLoop;
   final ProxyControls controls;
   final LagCompensator lagCompensator;
+
+  /** A healthy upstream answers within this time. */
+  final long healthyLatencyNanos;
+
+  final long idleTimeoutNanos;
   private final StartQueue startQueue;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
@@ -78,10 +83,11 @@ final class ProxyLoop {
               var unused = eventLoop.schedule(task, delayNanos, NANOSECONDS);
             });
     Duration timeout = controls.settings.timeout();
-    startQueue =
-        new StartQueue(
-            timeout.equals(ProxySettings.NO_TIMEOUT) ? ASSUMED_TIMEOUT_NANOS : timeout.toNanos(),
-            coarseNanos);
+    long timeoutNanos =
+        timeout.equals(ProxySettings.NO_TIMEOUT) ? ASSUMED_TIMEOUT_NANOS : timeout.toNanos();
+    healthyLatencyNanos = (long) (controls.settings.healthyTimeoutShare() * timeoutNanos);
+    idleTimeoutNanos = controls.settings.idleTimeout().toNanos();
+    startQueue = new StartQueue(timeoutNanos, coarseNanos);
     pools = controls.upstreams.stream().map(upstream -> new UpstreamPool(this, upstream)).toList();
     var unused =
         eventLoop.scheduleWithFixedDelay(

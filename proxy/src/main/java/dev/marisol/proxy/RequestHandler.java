@@ -4,4 +4,10 @@ package dev.marisol.proxy;
 interface RequestHandler extends StreamListener {
   /** Begins the work. The response may be complete before this returns. */
   void start();
+
+  /**
+   * Called if the client has closed its output during the response, and the connection cannot tell
+   * whether it still reads.
+   */
+  default void onInputClosed() {}
 }

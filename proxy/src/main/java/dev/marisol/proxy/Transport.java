@@ -1,5 +1,7 @@
 package dev.marisol.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
@@ -31,5 +33,21 @@ final class Transport {
 
   static ChannelFactory<Channel> getClientFactory() {
     return Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+  }
+
+  /** Returns whether {@code channel} holds bytes that its socket has not taken, or has failed. */
+  static boolean hasUnsentBytes(Channel channel) {
+    return channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
+  }
+
+  /**
+   * Returns whether the kernel has sent data on {@code channel} in the last {@code periodNanos}.
+   * Its send buffer holds megabytes, so a slow peer can read for minutes without causing an event.
+   * NIO cannot tell, and returns false.
+   */
+  static boolean hasSentWithin(Channel channel, long periodNanos) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent()) < periodNanos;
   }
 }

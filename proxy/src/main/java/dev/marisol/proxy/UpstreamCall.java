@@ -6,7 +6,6 @@ import dev.marisol.controls.routing.Route;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -34,7 +33,7 @@ final class UpstreamCall implements UpstreamListener {
   /** The upstream of the current attempt, until the head of its response arrives. */
   private @Nullable Upstream awaitedUpstream;
 
-  private @Nullable MessageStream<HttpRequest> stream;
+  private @Nullable UpstreamStream stream;
   private int nextContentIndex;
   private int unprocessedCount;
   private int retryCount;
@@ -93,7 +92,7 @@ final class UpstreamCall implements UpstreamListener {
   }
 
   @Override
-  public void onStreamOpened(MessageStream<HttpRequest> opened, boolean mayBeStale) {
+  public void onStreamOpened(UpstreamStream opened, boolean mayBeStale) {
     stream = opened;
     exchange.excludeLoopLag();
     this.mayBeStale = mayBeStale;
@@ -120,6 +119,25 @@ final class UpstreamCall implements UpstreamListener {
     return stream != null;
   }
 
+  boolean isSending() {
+    return stream != null && stream.isSending();
+  }
+
+  boolean hasSentWithin(long periodNanos) {
+    return stream != null && stream.hasSentWithin(periodNanos);
+  }
+
+  /** Calls {@link Exchange#onUploadEnd} once the request, which must be complete, is sent. */
+  void awaitRequestSent() {
+    Objects.requireNonNull(stream).awaitRequestSent();
+  }
+
+  void forwardDisconnect() {
+    if (stream != null) {
+      stream.forwardDisconnect();
+    }
+  }
+
   boolean isWritable() {
     return stream != null && stream.isWritable();
   }
@@ -137,7 +155,7 @@ final class UpstreamCall implements UpstreamListener {
 
   @Override
   public void onHead(HttpResponse head, boolean isLast) {
-    if (isLast) {
+    if (isLast && !isSending()) {
       stream = null;
     }
     if (!Responses.isInformational(head)) {
@@ -158,10 +176,15 @@ final class UpstreamCall implements UpstreamListener {
 
   @Override
   public void onContent(HttpContent content) {
-    if (content instanceof LastHttpContent) {
+    if (content instanceof LastHttpContent && !isSending()) {
       stream = null;
     }
     exchange.onResponseContent(content);
+  }
+
+  @Override
+  public void onUploadEnd() {
+    exchange.onUploadEnd();
   }
 
   @Override
@@ -193,9 +216,13 @@ final class UpstreamCall implements UpstreamListener {
   public void onAbort() {
     boolean awaitsHead = awaitedUpstream != null;
     stream = null;
+    if (awaitsHead && !exchange.hasClient()) {
+      exchange.onAbandonedStreamEnd();
+      return;
+    }
     endAttempt(/* hasFailed= */ !mayBeStale);
     // A server that closes an idle connection as a request arrives has done no work for it.
-    boolean isFreeRetry = mayBeStale && retryCount == 0 && request.isRead() && exchange.hasClient();
+    boolean isFreeRetry = mayBeStale && retryCount == 0 && request.isRead();
     if (awaitsHead && isFreeRetry) {
       retryCount++;
       startAttempt();
@@ -247,7 +274,7 @@ final class UpstreamCall implements UpstreamListener {
   }
 
   private void abortStream() {
-    MessageStream<HttpRequest> current = stream;
+    UpstreamStream current = stream;
     stream = null;
     if (current != null) {
       current.abort();

@@ -1,7 +1,6 @@
 package dev.marisol.proxy;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 
 /** Receives the events of one attempt at an upstream. */
@@ -16,7 +15,7 @@ interface UpstreamListener extends StreamListener {
    *
    * @param mayBeStale whether the connection was idle for so long that the server may be closing it
    */
-  void onStreamOpened(MessageStream<HttpRequest> stream, boolean mayBeStale);
+  void onStreamOpened(UpstreamStream stream, boolean mayBeStale);
 
   /**
    * Called if there is no connection, or the server declares that it did not process the request.
@@ -25,6 +24,12 @@ interface UpstreamListener extends StreamListener {
 
   /** Called with each informational head and then the final one, without hop-by-hop headers. */
   void onHead(HttpResponse head, boolean isLast);
+
+  /**
+   * Called after {@link UpstreamStream#awaitRequestSent}, or if the server has completed its
+   * response and declares that it needs no more of the request.
+   */
+  void onUploadEnd();
 
   /** Called with the 101 response to a WebSocket request. The listener now owns {@code channel}. */
   void onSwitchingProtocols(HttpResponse head, Channel channel);

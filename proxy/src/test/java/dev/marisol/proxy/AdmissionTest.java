@@ -104,6 +104,7 @@ class AdmissionTest {
     RawConnection server = upstream.accept();
     server.readHead();
     client.close();
+    assertThat(server.readUntilClosed()).isEmpty();
     waitUntil(() -> readMetric(proxy, "connections") == 0);
     assertThat(readMetric(proxy, "running")).isEqualTo(1);
 
@@ -124,7 +125,7 @@ class AdmissionTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"HTTP1", "HTTP2"})
   void drainAnswersTheRequestsInProgressAndClosesIdleConnections(Hop hop) throws Exception {
     ProxyServer front =
         hop == Hop.HTTP1

@@ -7,7 +7,6 @@ import dev.marisol.controls.Mode;
 import dev.marisol.proxy.ProxyFixture.Hop;
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import dev.marisol.proxy.RawConnection.Head;
-import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.Socket;
@@ -162,7 +161,7 @@ class FailoverTest {
         fixture
             .connect(fixture.startProxy(options -> options.usesHttp2 = true, upstream.getAddress()))
             .writeLines(WRITE);
-    RawConnection first = acceptHttp2(upstream);
+    RawConnection first = Http2Frames.startServer(upstream.accept());
     assertThat(Http2Frames.readFrame(first, Http2FrameTypes.DATA).payload()).isEqualTo("seat");
     String lastStreamId = isRefused ? "\0\0\0\0" : "\0\0\0\177";
     first.writeText(
@@ -170,17 +169,11 @@ class FailoverTest {
     first.socket.shutdownOutput();
 
     if (isRefused) {
-      RawConnection second = acceptHttp2(upstream);
+      RawConnection second = Http2Frames.startServer(upstream.accept());
       Http2Frames.Frame data = Http2Frames.readFrame(second, Http2FrameTypes.DATA);
       assertThat(data.payload()).isEqualTo("seat");
       second.writeText(Http2Frames.createHeaders(data.streamId(), ":status=201", true));
     }
     assertThat(client.readStatus()).isEqualTo(isRefused ? 201 : 502);
-  }
-
-  private static RawConnection acceptHttp2(TestUpstream upstream) throws IOException {
-    RawConnection server = upstream.accept();
-    server.readText(Http2CodecUtil.connectionPrefaceBuf().readableBytes());
-    return server.writeText(Http2Frames.createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""));
   }
 }

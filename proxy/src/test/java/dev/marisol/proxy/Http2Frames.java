@@ -2,6 +2,7 @@ package dev.marisol.proxy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** HTTP/2 frames without any validation, as text in ISO 8859-1. */
 final class Http2Frames {
   static final int END_STREAM = 1;
+  static final int ACK = 1;
   static final int END_HEADERS = 4;
   private static final int HEADER_LENGTH = 9;
 
-  record Frame(int type, int flags, int streamId, String payload) {}
+  record Frame(int type, int flags, int streamId, String payload) {
+    /** Returns the payload of a WINDOW_UPDATE or RST_STREAM. */
+    int getValue() {
+      return ByteBuffer.wrap(payload.getBytes(ISO_8859_1)).getInt();
+    }
+  }
 
   private Http2Frames() {}
 
@@ -48,6 +55,39 @@ final class Http2Frames {
         + (body == null
             ? ""
             : createFrame(Http2FrameTypes.DATA, END_STREAM, streamId, body.replace("~", "\r\n")));
+  }
+
+  /** Returns a frame whose payload is one integer, as WINDOW_UPDATE and RST_STREAM are. */
+  static String createFrame(byte type, int streamId, long value) {
+    return createFrame(
+        type,
+        0,
+        streamId,
+        new String(ByteBuffer.allocate(4).putInt((int) value).array(), ISO_8859_1));
+  }
+
+  /** Sends the preface of a client. */
+  static RawConnection startClient(RawConnection connection) throws IOException {
+    return connection
+        .writeLines("PRI * HTTP/2.0\n\nSM\n\n")
+        .writeText(createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""));
+  }
+
+  /** Reads the preface of a client, and sends that of a server. */
+  static RawConnection startServer(RawConnection connection) throws IOException {
+    connection.readText(Http2CodecUtil.connectionPrefaceBuf().readableBytes());
+    return connection.writeText(createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""));
+  }
+
+  /** Reads the peer's settings, and returns the initial window of a stream. */
+  static int readInitialWindow(RawConnection connection) throws IOException {
+    ByteBuffer settings =
+        ByteBuffer.wrap(
+            readFrame(connection, Http2FrameTypes.SETTINGS).payload().getBytes(ISO_8859_1));
+    while (settings.getChar() != Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE) {
+      settings.getInt();
+    }
+    return settings.getInt();
   }
 
   private static Frame readNextFrame(RawConnection connection) throws IOException {

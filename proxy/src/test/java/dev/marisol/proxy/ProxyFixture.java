@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -36,9 +37,17 @@ final class ProxyFixture implements AfterEachCallback {
 
   /** The protocol of the middle hop, when the test's own connections are HTTP/1.1. */
   enum Hop {
-    HTTP1,
+    HTTP1(1),
     /** Two proxies that speak HTTP/2 with each other, which exercises both of its ends. */
-    HTTP2
+    HTTP2(2),
+    /** Three proxies, of which the middle one has HTTP/2 on both sides. */
+    HTTP2_RELAY(3);
+
+    private final int proxyCount;
+
+    Hop(int proxyCount) {
+      this.proxyCount = proxyCount;
+    }
   }
 
   /** The settings that tests vary. */
@@ -63,6 +72,11 @@ final class ProxyFixture implements AfterEachCallback {
     void respond(RawConnection.Head head, RawConnection connection) throws Exception;
   }
 
+  /** Serves one connection, which is closed afterwards. */
+  interface ConnectionHandler {
+    void handleConnection(RawConnection connection) throws Exception;
+  }
+
   /** A listening socket that a test accepts from, or that serves on threads of its own. */
   @SuppressWarnings(
       "FutureReturnValueIgnored") // Its threads end with an exception when their sockets close.
@@ -84,25 +98,32 @@ final class ProxyFixture implements AfterEachCallback {
     }
 
     TestUpstream serve(Responder responder) throws IOException {
+      return serveConnections(
+          connection -> {
+            while (true) {
+              RawConnection.Head head = connection.readHead();
+              requestCount.incrementAndGet();
+              responder.respond(head, connection);
+            }
+          });
+    }
+
+    TestUpstream serveConnections(ConnectionHandler handler) throws IOException {
       socket.setSoTimeout(0);
       runInBackground(
           () -> {
             while (true) {
               RawConnection connection = accept();
-              runInBackground(() -> serveConnection(connection, responder));
+              runInBackground(
+                  () -> {
+                    try (connection) {
+                      handler.handleConnection(connection);
+                    }
+                    return null;
+                  });
             }
           });
       return this;
-    }
-
-    private Void serveConnection(RawConnection connection, Responder responder) throws Exception {
-      try (connection) {
-        while (true) {
-          RawConnection.Head head = connection.readHead();
-          requestCount.incrementAndGet();
-          responder.respond(head, connection);
-        }
-      }
     }
   }
 
@@ -122,10 +143,20 @@ final class ProxyFixture implements AfterEachCallback {
   }
 
   ProxyServer startProxy(Hop hop, TestUpstream upstream) throws IOException {
-    ProxyServer inner = startProxy(options -> {}, upstream.getAddress());
-    return hop == Hop.HTTP1
-        ? inner
-        : startProxy(options -> options.usesHttp2 = true, getAddress(inner));
+    return startProxies(hop, options -> {}, upstream.getAddress()).get(0);
+  }
+
+  /** Returns the proxies of {@code hop}, from the client's to the upstreams'. */
+  List<ProxyServer> startProxies(Hop hop, Consumer<Options> customizer, String... upstreams)
+      throws IOException {
+    List<ProxyServer> proxies = new ArrayList<>(List.of(startProxy(customizer, upstreams)));
+    while (proxies.size() < hop.proxyCount) {
+      proxies.add(
+          0,
+          startProxy(
+              customizer.andThen(options -> options.usesHttp2 = true), getAddress(proxies.get(0))));
+    }
+    return proxies;
   }
 
   ProxyServer startProxy(Consumer<Options> customizer, String... upstreams) throws IOException {

@@ -1,9 +1,9 @@
 package dev.marisol.proxy;
 
-import static dev.marisol.proxy.ProxyFixture.getAddress;
 import static dev.marisol.proxy.ProxyFixture.readMetric;
 import static dev.marisol.proxy.ProxyFixture.runInBackground;
 import static dev.marisol.proxy.ProxyFixture.waitUntil;
+import static dev.marisol.proxy.RawConnection.frameBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Mode;
@@ -50,22 +50,6 @@ class RandomFaultsTest {
   private static String createBody(String target) {
     int maxCount = Math.floorMod(target.hashCode(), 16) == 0 ? 40_000 : 40;
     return target.repeat(new SplittableRandom(target.hashCode()).nextInt(maxCount));
-  }
-
-  /** Returns the framing header, the empty line and the body. */
-  private static String frameBody(String body, SplittableRandom random) {
-    if (random.nextBoolean()) {
-      return "Content-Length: " + body.length() + "\r\n\r\n" + body;
-    }
-    StringBuilder text = new StringBuilder("Transfer-Encoding: chunked\r\n\r\n");
-    for (int start = 0, end; start < body.length(); start = end) {
-      end = Math.min(body.length(), start + 1 + random.nextInt(body.length()));
-      text.append(Integer.toHexString(end - start))
-          .append("\r\n")
-          .append(body, start, end)
-          .append("\r\n");
-    }
-    return text + "0\r\n\r\n";
   }
 
   private void respond(Head head, RawConnection server) throws IOException {
@@ -143,20 +127,18 @@ class RandomFaultsTest {
   @MethodSource("listCases")
   void givesEachClientItsOwnResponseRepeatsNoWriteAndLeaksNoPermit(Hop hop, long seed)
       throws Exception {
-    ProxyServer inner =
-        fixture.startProxy(
+    List<ProxyServer> proxies =
+        fixture.startProxies(
+            hop,
             options -> {
               options.coalesced = List.of(RoutePattern.parse("/shared/*"));
               options.eventLoopCount = 2;
             },
             fixture.createUpstream().serve(this::respond).getAddress(),
             fixture.createUpstream().serve(this::respond).getAddress());
-    ProxyServer front =
-        hop == Hop.HTTP1
-            ? inner
-            : fixture.startProxy(options -> options.usesHttp2 = true, getAddress(inner));
+    ProxyServer front = proxies.get(0);
     // The gate counts permits, but does not shed in response to the faults.
-    List.of(inner, front).forEach(proxy -> proxy.setMode(Mode.OBSERVE_ONLY));
+    proxies.forEach(proxy -> proxy.setMode(Mode.OBSERVE_ONLY));
 
     List<FutureTask<Void>> clients =
         new SplittableRandom(seed)
@@ -170,11 +152,9 @@ class RandomFaultsTest {
     assertThat(answerCount.get()).isGreaterThan(CLIENT_COUNT * REQUESTS_PER_CLIENT * 3 / 4);
     assertThat(corruptTargets).isEmpty();
     assertThat(Set.copyOf(writeCountsByTarget.values())).containsExactly(1);
-    waitUntil(
-        () ->
-            readMetric(front, "running")
-                    + readMetric(inner, "running")
-                    + readMetric(front, "connections")
-                == 0);
+    for (ProxyServer proxy : proxies) {
+      waitUntil(() -> readMetric(proxy, "running") == 0);
+    }
+    waitUntil(() -> readMetric(front, "connections") == 0);
   }
 }

@@ -7,10 +7,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** Either end of an HTTP/1.1 connection, on which a test controls every byte. */
@@ -63,6 +65,22 @@ final class RawConnection implements AutoCloseable {
     return writeText("HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
   }
 
+  /** Returns a framing header, the empty line and {@code body}, with a length or in chunks. */
+  static String frameBody(String body, SplittableRandom random) {
+    if (random.nextBoolean()) {
+      return "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+    StringBuilder text = new StringBuilder("Transfer-Encoding: chunked\r\n\r\n");
+    for (int start = 0, end; start < body.length(); start = end) {
+      end = Math.min(body.length(), start + 1 + random.nextInt(body.length()));
+      text.append(Integer.toHexString(end - start))
+          .append("\r\n")
+          .append(body, start, end)
+          .append("\r\n");
+    }
+    return text + "0\r\n\r\n";
+  }
+
   Head readHead() throws IOException {
     return new Head(readLine(), readHeaders());
   }
@@ -106,6 +124,18 @@ final class RawConnection implements AutoCloseable {
       throw new EOFException("got " + bytes.length + " of " + length + " bytes");
     }
     return new String(bytes, ISO_8859_1);
+  }
+
+  /** Returns whether the peer has closed its output. It must have sent nothing that is unread. */
+  boolean isInputClosed() throws IOException {
+    socket.setSoTimeout(1);
+    try {
+      return input.read() < 0;
+    } catch (SocketTimeoutException open) {
+      return false;
+    } finally {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+    }
   }
 
   String readUntilClosed() throws IOException {

@@ -7,12 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import dev.marisol.proxy.RawConnection.Head;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.EOFException;
+import java.net.Socket;
 import java.nio.file.Path;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsTest {
   @RegisterExtension final ProxyFixture fixture = new ProxyFixture();
@@ -54,6 +61,45 @@ class TlsTest {
     Head response = client.writeGet("/").readHead();
     assertThat(response.getStatus()).isEqualTo(expectedStatus);
     assertThat(client.readBody(response)).contains(expectedStatus == 200 ? "https" : "not sent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsABodyWithoutALengthOnlyAtTheUpstreamsCloseNotify(boolean sendsCloseNotify)
+      throws Exception {
+    ProxySettings.Tls identity = createCertificate(directory, "IP:127.0.0.1");
+    TestUpstream upstream = fixture.createUpstream();
+    RawConnection client =
+        fixture
+            .connect(
+                fixture.startProxy(
+                    options -> options.caFile = identity.certificateFile(),
+                    "https://" + upstream.getAddress()))
+            .writeGet("/");
+    Socket socket = upstream.accept().socket;
+    RawConnection server = new RawConnection(startTlsServer(socket, identity));
+    server.readHead();
+    server.writeLines("HTTP/1.0 200 OK\n\nhalf");
+    Head response = client.readHead();
+
+    if (sendsCloseNotify) {
+      server.close();
+      assertThat(client.readBody(response)).isEqualTo("half");
+    } else {
+      socket.close();
+      assertThatThrownBy(() -> client.readBody(response)).isInstanceOf(EOFException.class);
+    }
+  }
+
+  private static SSLSocket startTlsServer(Socket socket, ProxySettings.Tls identity)
+      throws Exception {
+    JdkSslContext context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(
+                    identity.certificateFile().toFile(), identity.keyFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    return (SSLSocket) context.context().getSocketFactory().createSocket(socket, null, true);
   }
 
   @Test

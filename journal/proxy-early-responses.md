@@ -1,0 +1,30 @@
+# An early response truncated its upload
+
+**Found by** three model testers, on real processes.
+
+| bug | how it showed |
+|---|---|
+| A truncated upload with a 202 | An upstream answered at the request's head and read the body afterwards. All 40 clients sent every byte and got 202, and 39 bodies were cut |
+| Leaked HTTP/2 streams | After a 401 for a streaming POST, the client's stream stayed half open. After 128 of them the connection hung |
+| A killed https upstream | Half of a body without a length arrived as a complete chunked 200 |
+
+**Cause.** An exchange ended with its response. The proxy then closed the upstream's side and discarded the client's input, whatever the status. Bytes that it had accepted and not yet
+written were dropped in the same way, even of a complete request. The third bug is separate: only a reset counted as an abrupt close.
+
+**Fix.** An exchange ends when both directions have. After a response below 400, it lasts until the socket has taken the body's last byte, even if the client has left by then.
+If the upstream closes before that, the client's connection or stream fails, as it would directly. An error status, or RST_STREAM with `NO_ERROR`, declines the rest:
+an HTTP/1.1 client's is discarded, and an HTTP/2 client gets that reset once the response is written. Over TLS, a body without a length is complete only after `close_notify` (RFC 9112, 9.8).
+
+| option | why not |
+|---|---|
+| Hold the response's end until the upload is through | A client that waits for the response before it ends its stream would hang |
+| Take `Connection: close` on a 202 as declining the body | HTTP/1.0 servers say that and keep reading. Their death would again look like success |
+| Continue only after a 2xx | A handler can redirect and still store the body |
+
+An HTTP/2 client may send END_STREAM some time after the last byte of its `Content-Length`. An upstream that answers and closes in between has the whole body, so that counts as sent.
+
+**Cost.** An upstream connection whose response overtook its request is not reused, as before. A server that ignores a large body, answers below 400 and closes now breaks the client's upload, as it
+does without a proxy. A TLS server that omits `close_notify` must send a length or chunks.
+
+**Tests.** `EarlyResponseTest`, `TlsTest`, and `RandomExchangesTest`, which compares both ends of 320 writes for each pair of protocols. With Netty's leak detector, that test also showed
+a leak of 18 KiB when `FrameJoiner` got a frame during its own removal from a closed channel (`FrameJoinerTest`).
