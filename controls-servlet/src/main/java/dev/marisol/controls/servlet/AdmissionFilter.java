@@ -53,7 +53,7 @@ public final class AdmissionFilter extends HttpFilter {
 
   private static final long serialVersionUID = 1;
 
-  private record Admission(RequestContext context, Permit permit) {}
+  private record Admission(RequestContext context, AdmittedRequest request) {}
 
   /** Unique to this filter, so that a request also passes the gate of any other. */
   private final String admittedAttribute =
@@ -165,8 +165,14 @@ public final class AdmissionFilter extends HttpFilter {
       throws IOException, ServletException {
     if (request.getAttribute(admittedAttribute) instanceof Admission earlier
         && !isErrorPageOfShed(request)) {
-      try (RequestContext.Scope unused = CurrentPermit.attach(earlier.permit())) {
-        runChain(request, gateResponse(request, response, earlier.permit()), chain, earlier);
+      Permit permit = earlier.request().permit;
+      try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+        runChain(request, gateResponse(request, response, permit), chain, earlier.context());
+      } catch (IOException | ServletException | RuntimeException failure) {
+        if (request.getDispatcherType() == DispatcherType.ASYNC) {
+          earlier.request().recordDispatchFailure(failure);
+        }
+        throw failure;
       }
       return;
     }
@@ -211,7 +217,7 @@ public final class AdmissionFilter extends HttpFilter {
       if (ticket != null) {
         TicketHeaders.writeTicket(ticket, response::addHeader);
       }
-      runAdmitted(request, response, chain, gate, new Admission(context, permit));
+      runAdmitted(request, response, chain, gate, context, permit);
       if (response.getStatus() < HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
         client.recordAnswer(context.deadline());
       }
@@ -246,14 +252,14 @@ public final class AdmissionFilter extends HttpFilter {
       HttpServletResponse response,
       FilterChain chain,
       WorkerGate gate,
-      Admission admission)
+      RequestContext context,
+      Permit permit)
       throws IOException, ServletException {
-    Permit permit = admission.permit();
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
-      request.setAttribute(admittedAttribute, admission);
       HttpServletResponse gated = gateResponse(request, response, permit);
       AdmittedRequest admitted = new AdmittedRequest(request, gated, gate, permit);
-      runChain(admitted, gated, chain, admission);
+      request.setAttribute(admittedAttribute, new Admission(context, admitted));
+      runChain(admitted, gated, chain, context);
       if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
         if (isLongPoll == null && request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
@@ -290,17 +296,17 @@ public final class AdmissionFilter extends HttpFilter {
     ResponseOutcome outcome = ResponseOutcome.findOrCreate(request, response, shedResponder);
     return outcome == null || GatedResponse.isGated(response)
         ? response
-        : new GatedResponse(response, outcome, permit);
+        : new GatedResponse(request, response, outcome, permit);
   }
 
   private void runChain(
       HttpServletRequest request,
       HttpServletResponse response,
       FilterChain chain,
-      Admission admission)
+      RequestContext context)
       throws IOException, ServletException {
     ResponseOutcome outcome = ResponseOutcome.find(request);
-    try (RequestContext.Scope unused = admission.context().attach()) {
+    try (RequestContext.Scope unused = context.attach()) {
       if (outcome == null) {
         // An include cannot set the status, so its shed propagates to the including servlet.
         chain.doFilter(request, response);

@@ -2,6 +2,7 @@ package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ReleasingProxy;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
@@ -49,6 +50,22 @@ final class AdmittedRequest extends PausingRequest implements AsyncListener {
       permit.closeAsFailure();
     } else {
       permit.close();
+    }
+  }
+
+  /**
+   * Releases the permit after an asynchronous dispatch has thrown {@code failure}. The container
+   * reports that like a disconnect, but the work has ended, unless a timeout or an error came
+   * first.
+   */
+  void recordDispatchFailure(Exception failure) {
+    if (isAbandoned) {
+      return;
+    }
+    if (ShedException.findReason(failure) != null) {
+      permit.discard();
+    } else {
+      permit.closeAsFailure();
     }
   }
 

@@ -32,7 +32,7 @@ public final class CompletionFilter extends HttpFilter {
           request,
           response instanceof GatedResponse
               ? response
-              : new GatedResponse(response, outcome, /* permit= */ null));
+              : new GatedResponse(request, response, outcome, /* permit= */ null));
     } catch (IOException | ServletException | RuntimeException failure) {
       outcome.record.markResponseCommitted();
       throw failure;

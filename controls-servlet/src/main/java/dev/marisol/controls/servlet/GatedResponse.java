@@ -1,17 +1,21 @@
 package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedException;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.Cookie;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
+import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,7 @@ final class GatedResponse extends HttpServletResponseWrapper {
     void write() throws IOException;
   }
 
+  private final HttpServletRequest request;
   private final ResponseOutcome outcome;
 
   /** Null if an outer wrapper pauses the permit. */
@@ -35,8 +40,13 @@ final class GatedResponse extends HttpServletResponseWrapper {
   private @Nullable GatedStream stream;
   private @Nullable GatedWriter writer;
 
-  GatedResponse(HttpServletResponse response, ResponseOutcome outcome, @Nullable Permit permit) {
+  GatedResponse(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      ResponseOutcome outcome,
+      @Nullable Permit permit) {
     super(response);
+    this.request = request;
     this.outcome = outcome;
     this.permit = permit;
   }
@@ -70,9 +80,35 @@ final class GatedResponse extends HttpServletResponseWrapper {
     }
   }
 
+  /**
+   * Security frameworks report a refused lookup of a user as wrong credentials. These two statuses
+   * say that the request was not executed, so they cannot be the answer of a fallback that was.
+   */
+  private void recordStatus(int status) {
+    if (status == SC_UNAUTHORIZED || status == SC_FORBIDDEN) {
+      outcome.record.recordAuthenticationFailure();
+    }
+    outcome.record.markResponseCommitted();
+  }
+
+  /** A form login reports its failure by a redirect, and keeps the exception in the session. */
+  private void writeRedirect(Output redirect) throws IOException {
+    HttpSession session = outcome.record.hasNotedException() ? request.getSession(false) : null;
+    if (session != null) {
+      for (String name : Collections.list(session.getAttributeNames())) {
+        if (session.getAttribute(name) instanceof Throwable failure
+            && ShedException.findReason(failure) != null) {
+          outcome.record.recordAuthenticationFailure();
+          session.removeAttribute(name);
+        }
+      }
+    }
+    writeOutput(redirect);
+  }
+
   @Override
   public void setStatus(int status) {
-    outcome.record.markResponseCommitted();
+    recordStatus(status);
     changeHead(() -> super.setStatus(status));
   }
 
@@ -131,24 +167,45 @@ final class GatedResponse extends HttpServletResponseWrapper {
     changeHead(() -> super.reset());
   }
 
+  /** A forward begins with this call, and ends the response without passing this wrapper. */
   @Override
   public void resetBuffer() {
+    outcome.record.markResponseCommitted();
     changeHead(() -> super.resetBuffer());
   }
 
   @Override
   public void sendError(int status) throws IOException {
+    recordStatus(status);
     writeOutput(() -> super.sendError(status));
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
+    recordStatus(status);
     writeOutput(() -> super.sendError(status, message));
   }
 
   @Override
   public void sendRedirect(String location) throws IOException {
-    writeOutput(() -> super.sendRedirect(location));
+    writeRedirect(() -> super.sendRedirect(location));
+  }
+
+  // A container of Servlet 6.0 lacks the next three methods, and nothing calls them there.
+
+  @Override
+  public void sendRedirect(String location, int status) throws IOException {
+    writeRedirect(() -> super.sendRedirect(location, status));
+  }
+
+  @Override
+  public void sendRedirect(String location, boolean clearsBuffer) throws IOException {
+    writeRedirect(() -> super.sendRedirect(location, clearsBuffer));
+  }
+
+  @Override
+  public void sendRedirect(String location, int status, boolean clearsBuffer) throws IOException {
+    writeRedirect(() -> super.sendRedirect(location, status, clearsBuffer));
   }
 
   @Override

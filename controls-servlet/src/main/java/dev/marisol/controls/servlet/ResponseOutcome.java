@@ -11,7 +11,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +28,8 @@ final class ResponseOutcome implements AsyncListener {
 
   private final ShedResponder responder;
 
-  /** Set once the replacement is sent, or the container may have recycled the response. */
-  private final AtomicBoolean isFinished = new AtomicBoolean();
+  /** Whether the replacement is sent, or the container may have recycled the response. */
+  private boolean isFinished;
 
   private volatile boolean isDispatching;
   private volatile boolean isListening;
@@ -85,7 +84,6 @@ final class ResponseOutcome implements AsyncListener {
       isListening = true;
       request.getAsyncContext().addListener(this);
     }
-    var unused = isReplaced();
   }
 
   /** Sends the replacement, if there is one. Tasks that outlive the request are not shed. */
@@ -95,18 +93,24 @@ final class ResponseOutcome implements AsyncListener {
   }
 
   /**
-   * Returns whether the application's output must be dropped, which is final. Outside a dispatch it
-   * also sends the replacement, because an asynchronous request may not pass the filter again.
+   * Returns whether the application's output must be dropped, which is final. It then sends the
+   * replacement at once, because a forward or an asynchronous request may end the response before
+   * the filter runs again.
    */
   boolean isReplaced() {
     ShedReason reason = record.confirmShed();
-    if (reason != null && !isDispatching && !isFinished.getAndSet(true)) {
+    if (reason != null) {
       sendReplacement(reason);
     }
     return reason != null;
   }
 
-  private void sendReplacement(ShedReason reason) {
+  /** Synchronized, so that no other thread ends the request while this one writes. */
+  private synchronized void sendReplacement(ShedReason reason) {
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
     if (original.isCommitted()) {
       // The application bypassed the wrapper. The exception aborts its incomplete response.
       throw new ShedException(reason);
@@ -126,8 +130,8 @@ final class ResponseOutcome implements AsyncListener {
   }
 
   @Override
-  public void onComplete(AsyncEvent event) {
-    isFinished.set(true);
+  public synchronized void onComplete(AsyncEvent event) {
+    isFinished = true;
     record.markExecuted();
   }
 

@@ -124,6 +124,11 @@ public final class AdmissionAutoConfiguration {
   }
 
   @Bean
+  SessionRemovalListener admissionSessionRemovalListener() {
+    return new SessionRemovalListener();
+  }
+
+  @Bean
   ShedExceptionResolver shedExceptionResolver(ShedResponder responder) {
     return new ShedExceptionResolver(responder);
   }

@@ -10,11 +10,14 @@ import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.cache.KeyValueCacheStore;
+import dev.marisol.controls.cache.LookAsideCache;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,7 +26,9 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -32,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -57,6 +62,17 @@ class HiddenShedTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final int LONG_TIMEOUT_MILLIS = 50_000;
   private static final List<String> ORDERS = new CopyOnWriteArrayList<>();
+  private static final LookAsideCache<String, String> USERS =
+      LookAsideCache.<String, String>builder(
+              new KeyValueCacheStore<>(
+                  key -> CompletableFuture.completedFuture(null),
+                  (key, text) -> {},
+                  Function.identity(),
+                  Function.identity()),
+              (key, context) -> new CompletableFuture<>())
+          .ttl(Duration.ofMinutes(1))
+          .maxStaleness(Duration.ofMinutes(1))
+          .build();
   private static ConfigurableApplicationContext application;
 
   /** An entity, which a converter loads. */
@@ -158,6 +174,58 @@ class HiddenShedTest {
       }
     }
 
+    /** Reports a refused call or cache read as a security framework does, or answers without it. */
+    @GetMapping("/user")
+    void authenticateUser(
+        @RequestParam("source") String source,
+        @RequestParam("status") int status,
+        HttpServletRequest request,
+        HttpServletResponse response)
+        throws IOException, InterruptedException {
+      try (RequestContext.Scope unused =
+          RequestContext.getCurrent().withDeadline(Deadline.after(Duration.ZERO)).attach()) {
+        var unusedUser =
+            source.equals("cache") ? USERS.get("ada") : new WorkerGate().runCall(() -> "");
+      } catch (ShedException shed) {
+        if (status == HttpServletResponse.SC_FOUND) {
+          request.getSession().setAttribute("lastFailure", new IllegalStateException(shed));
+          response.sendRedirect("/login-failed");
+        } else if (status == HttpServletResponse.SC_SEE_OTHER) {
+          response.sendRedirect("/deferred", status);
+        } else {
+          response.setStatus(status);
+        }
+      }
+    }
+
+    @GetMapping("/logout")
+    String logOut(HttpSession session) {
+      session.setAttribute("csrfToken", "1");
+      session.removeAttribute("csrfToken");
+      return loadTrain("shed").name();
+    }
+
+    @GetMapping("/forward")
+    void forwardRequest(
+        @RequestParam("path") String path, HttpServletRequest request, HttpServletResponse response)
+        throws ServletException, IOException {
+      request.getRequestDispatcher(path).forward(request, response);
+    }
+
+    @GetMapping("/refused-call")
+    void refuseCall() {
+      throw new ShedException(ShedReason.DEADLINE_EXPIRED);
+    }
+
+    @GetMapping("/see-other")
+    void redirectAfterFailure(HttpServletResponse response) throws IOException {
+      try {
+        loadTrain("shed");
+      } catch (RuntimeException failure) {
+        response.sendRedirect("/failed", HttpServletResponse.SC_SEE_OTHER);
+      }
+    }
+
     /** Makes a query for each train, and ignores failures. */
     @GetMapping("/orders")
     String createOrders(@RequestParam("trains") List<String> names) {
@@ -246,6 +314,8 @@ class HiddenShedTest {
     "/bean?train=night, 0 errors",
     "/page?train=night, page of night",
     "/page?train=shed, page of shed",
+    "/forward?path=/fragment&train=shed, shed",
+    "/logout, shed",
     "/page, an error",
     "/export?train=night, export of night",
     "/fragment?train=night&token=valid, night"
@@ -295,20 +365,36 @@ class HiddenShedTest {
     assertShed("/frame?train=shed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/forward?path=/refused-call", "/see-other"})
+  void shedIsSentIfTheContainerEndsTheResponse(String path) throws Exception {
+    assertShed(path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401, 429", "403, 429", "302, 429", "200, 200", "303, 303"})
+  void refusedLookupIsNoFailedAuthenticationButMayHaveAFallback(int status, int expectedStatus)
+      throws Exception {
+    for (String source : List.of("cache", "call")) {
+      String path = "/user?source=" + source + "&status=" + status;
+
+      assertThat(sendRequest(path, LONG_TIMEOUT_MILLIS).statusCode())
+          .as(source)
+          .isEqualTo(expectedStatus);
+    }
+  }
+
   @Test
   void shedAfterTheCommitAbortsTheResponse() {
     assertThatIOException().isThrownBy(() -> sendRequest("/aborted-export", LONG_TIMEOUT_MILLIS));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The failure of an asynchronous dispatch counts as abandoned work",
-      withExceptions = AssertionError.class)
   void emitterThatIsShedAfterItsFirstRowReleasesItsPermit() throws Exception {
     WorkerGate gate = application.getBean(WorkerGate.class);
 
     var unused = catchIOException(() -> sendRequest("/aborted-stream", LONG_TIMEOUT_MILLIS));
-    for (int pollCount = 0; pollCount < 100 && gate.getRunningCount() > 0; pollCount++) {
+    for (int pollCount = 0; pollCount < 400 && gate.getRunningCount() > 0; pollCount++) {
       Thread.sleep(10);
     }
 

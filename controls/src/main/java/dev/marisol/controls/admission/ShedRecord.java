@@ -70,6 +70,10 @@ public final class ShedRecord {
   private final boolean recordsRefusals;
   private volatile State state = State.OPEN;
   private volatile @Nullable ShedReason reason;
+
+  /** Why a call or a cache read was last refused, if the handler has not cleared that. */
+  private volatile @Nullable ShedReason thrownReason;
+
   private volatile boolean hasConnection;
   private int workerCount;
 
@@ -154,7 +158,36 @@ public final class ShedRecord {
         reason = null;
       }
       recordEffectOrThrow();
+      thrownReason = null;
     }
+  }
+
+  /**
+   * Notes on the current request that {@code shed} is being thrown, and returns it. That does not
+   * shed the request, since its handler may catch the exception and answer without the result.
+   */
+  public static ShedException noteException(ShedException shed) {
+    ShedRecord record = getCurrent();
+    if (record != null) {
+      record.thrownReason = shed.getReason();
+    }
+    return shed;
+  }
+
+  /**
+   * Records that the application reports a failed authentication. If an exception was {@linkplain
+   * #noteException noted}, that is taken for its cause, and as having ended the handler.
+   */
+  public void recordAuthenticationFailure() {
+    ShedReason cause = thrownReason;
+    if (cause != null) {
+      recordException(cause);
+    }
+  }
+
+  /** Returns whether an exception has been {@linkplain #noteException noted}, and not cleared. */
+  public boolean hasNotedException() {
+    return thrownReason != null;
   }
 
   /** Returns why the request was shed, even provisionally, or null if it was not. */

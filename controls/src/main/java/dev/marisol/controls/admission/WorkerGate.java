@@ -200,7 +200,7 @@ public final class WorkerGate implements AdmissionStatistics {
     Permit permit = acquire(RequestContext.getCurrent());
     ShedReason reason = permit.getShedReason();
     if (reason != null) {
-      throw new ShedException(reason);
+      throw ShedRecord.noteException(new ShedException(reason));
     }
     CurrentPermit.recordPermit(permit);
     return permit;

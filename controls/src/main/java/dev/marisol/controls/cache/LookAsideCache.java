@@ -9,6 +9,7 @@ import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,14 @@ public final class LookAsideCache<K, V> {
    * @throws CancellationException if the thread is interrupted; its interrupt status stays set
    */
   public V get(K key) {
+    try {
+      return awaitValue(key);
+    } catch (ShedException shed) {
+      throw ShedRecord.noteException(shed);
+    }
+  }
+
+  private V awaitValue(K key) {
     RequestContext context = RequestContext.getCurrent();
     CompletableFuture<CacheEntry<V>> entry = getAsync(key, context);
     try {

@@ -33,14 +33,15 @@ public record ClientGate(@Nullable ClientRanker ranker, @Nullable WaitingRoom ro
       long clientId, @Nullable CharSequence ticket, RequestContext context) {
     Priority priority = context.priority();
     Priority ranked = ranker == null ? priority : ranker.rankRequest(clientId, priority);
-    WaitingRoom requestRoom = priority.equals(Priority.EXEMPT) ? null : room;
-    return new Decision(
-        clientId,
-        ranked,
-        requestRoom,
-        requestRoom == null
-            ? null
-            : requestRoom.findWait(clientId, ticket, ranked, context.isRetry()));
+    if (room == null || priority.equals(Priority.EXEMPT)) {
+      return new Decision(clientId, ranked, null, null, /* isNewlyAdmitted= */ false);
+    }
+    // A concurrent request of this client must not be counted between the two calls.
+    synchronized (room) {
+      WaitingRoom.Wait wait = room.findWait(clientId, ticket, ranked, context.isRetry());
+      return new Decision(
+          clientId, ranked, room, wait, wait == null && room.isNewlyAdmitted(clientId));
+    }
   }
 
   /** The decision on one request. If it has no wait, report its answer or its shed. */
@@ -49,12 +50,15 @@ public record ClientGate(@Nullable ClientRanker ranker, @Nullable WaitingRoom ro
     private final Priority priority;
     private final @Nullable WaitingRoom requestRoom;
     private final WaitingRoom.@Nullable Wait wait;
+    private final boolean isNewlyAdmitted;
 
     private Decision(
         long clientId,
         Priority priority,
         @Nullable WaitingRoom requestRoom,
-        WaitingRoom.@Nullable Wait wait) {
+        WaitingRoom.@Nullable Wait wait,
+        boolean isNewlyAdmitted) {
+      this.isNewlyAdmitted = isNewlyAdmitted;
       this.clientId = clientId;
       this.priority = priority;
       this.requestRoom = requestRoom;
@@ -76,7 +80,9 @@ public record ClientGate(@Nullable ClientRanker ranker, @Nullable WaitingRoom ro
      * an overload. Add it to the response where a client's requests reach several servers.
      */
     public @Nullable String findAdmissionTicket() {
-      return requestRoom == null || wait != null ? null : requestRoom.findAdmissionTicket(clientId);
+      return requestRoom == null || wait != null
+          ? null
+          : requestRoom.findAdmissionTicket(clientId, isNewlyAdmitted);
     }
 
     /** Reports that the request was answered. {@code deadline} must date from its arrival. */

@@ -173,15 +173,15 @@ public final class WaitingRoom {
     return advanceTime() - lastDeferralNanos < MILLISECONDS.toNanos(2 * MIN_RETRY_MILLIS);
   }
 
-  /**
-   * Returns a ticket that passes everywhere, if the client's last request admitted it in an
-   * overload.
-   */
-  synchronized @Nullable String findAdmissionTicket(long clientId) {
+  /** Returns whether the client's last request was the one that admitted it. */
+  synchronized boolean isNewlyAdmitted(long clientId) {
+    return admittedClients.getCount(clientId, clock.nanoTime()) == 1;
+  }
+
+  /** Returns a ticket that passes everywhere, if the client {@code isNew} in an overload. */
+  synchronized @Nullable String findAdmissionTicket(long clientId, boolean isNew) {
     issuesAdmissionTickets = true;
-    return isOverloaded() && admittedClients.getCount(clientId, clock.nanoTime()) == 1
-        ? signer.formatTicket(createAdmissionTicket(), clientId)
-        : null;
+    return isNew && isOverloaded() ? signer.formatTicket(createAdmissionTicket(), clientId) : null;
   }
 
   /** Reports that an admitted request was answered. */

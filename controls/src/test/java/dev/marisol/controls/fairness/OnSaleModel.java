@@ -90,7 +90,9 @@ final class OnSaleModel {
           () -> {
             room.recordAnswer(priority, deadline);
             String admissionTicket =
-                shape.routing == Routing.RANDOM ? room.findAdmissionTicket(id) : null;
+                shape.routing == Routing.RANDOM
+                    ? room.findAdmissionTicket(id, room.isNewlyAdmitted(id))
+                    : null;
             ticket = admissionTicket == null ? ticket : admissionTicket;
             finishStep();
           });

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.fairness.OnSaleModel.Routing;
 import dev.marisol.controls.fairness.OnSaleModel.Shape;
 import java.time.Duration;
@@ -117,7 +118,7 @@ class WaitingRoomTest {
     WaitingRoom otherRoom = createRoom();
     overloadRoom(room);
     String ticket = requireNonNull(room.findWait(1, null, Priority.NORMAL, false)).ticket();
-    assertThat(room.findAdmissionTicket(1)).isNull();
+    assertThat(room.findAdmissionTicket(1, room.isNewlyAdmitted(1))).isNull();
     for (int second = 0; second < 5; second++) {
       clock.advance(Duration.ofSeconds(1));
       assertThat(room.findWait(1, ticket, Priority.NORMAL, /* isRetry= */ true)).isNotNull();
@@ -128,7 +129,7 @@ class WaitingRoomTest {
       clock.advance(Duration.ofSeconds(1));
     }
 
-    String admissionTicket = room.findAdmissionTicket(1);
+    String admissionTicket = room.findAdmissionTicket(1, room.isNewlyAdmitted(1));
     overloadRoom(otherRoom);
 
     assertThat(otherRoom.findWait(1, ticket, Priority.NORMAL, false)).isNotNull();
@@ -184,6 +185,18 @@ class WaitingRoomTest {
 
     assertThat(room.recordShed(1, Priority.NORMAL, clock.createDeadline(Duration.ofMillis(1))))
         .isNull();
+  }
+
+  @Test
+  void clientWhoseFirstRequestsOverlapGetsAnAdmissionTicket() {
+    WaitingRoom room = createRoom();
+    ClientGate gate = new ClientGate(null, room);
+    ClientGate.Decision first = gate.admitRequest(1, null, RequestContext.DEFAULT);
+    ClientGate.Decision second = gate.admitRequest(1, null, RequestContext.DEFAULT);
+    overloadRoom(room);
+
+    assertThat(first.findAdmissionTicket()).isNotNull();
+    assertThat(second.findAdmissionTicket()).isNull();
   }
 
   private static void assertUtilizationAfterChange(Consumer<OnSaleModel> change) {
