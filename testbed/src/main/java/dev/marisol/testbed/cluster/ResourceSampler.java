@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 
 /**
  * Records the CPU and memory of each node and of the host, and the host's packets, once a second.
+ * The host has no more to spare than this process's control groups.
  */
 final class ResourceSampler {
   private static final long INTERVAL_MILLIS = 1000;
@@ -26,14 +27,19 @@ final class ResourceSampler {
   void runSampling() throws IOException, InterruptedException {
     ProcFiles.CpuTimes previous = ProcFiles.readCpuTimes();
     ProcFiles.NetworkCounts network = ProcFiles.readNetworkCounts();
+    ControlGroups controlGroups = ControlGroups.findOwnGroups();
     while (true) {
       pidsByNode.get().forEach(this::sampleProcess);
       Thread.sleep(INTERVAL_MILLIS);
       ProcFiles.CpuTimes current = ProcFiles.readCpuTimes();
       double totalNanos = (double) Math.max(1, current.totalNanos() - previous.totalNanos());
-      double utilization = (double) (current.busyNanos() - previous.busyNanos()) / totalNanos;
+      double utilization =
+          Math.max(
+              (double) (current.busyNanos() - previous.busyNanos()) / totalNanos,
+              controlGroups.measureThrottledShare());
       double stolenShare = (double) (current.stolenNanos() - previous.stolenNanos()) / totalNanos;
-      long availableBytes = ProcFiles.readAvailableMemoryBytes();
+      long availableBytes =
+          Math.min(ProcFiles.readAvailableMemoryBytes(), controlGroups.readAvailableMemoryBytes());
       recordEvent(time -> new Event.HostSample(time, Math.min(1, utilization), availableBytes));
       if (stolenShare >= MIN_STOLEN_SHARE) {
         recordEvent(time -> new Event.StealSample(time, stolenShare));
