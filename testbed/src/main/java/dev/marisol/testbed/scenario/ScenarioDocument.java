@@ -49,6 +49,10 @@ public final class ScenarioDocument {
     try (InputStream input =
         isFile ? Files.newInputStream(file) : ShippedScenarios.openScenario(pathOrName)) {
       Value root = YamlCodec.parse(new UnicodeReader(input), line -> pathOrName + ":" + line);
+      if (root instanceof Value.Absent) {
+        throw new ScenarioException(
+            pathOrName + ": has no keys; write {} for the default scenario");
+      }
       String name = file.getFileName().toString().replaceFirst("(?<=.)\\.(ya?ml|json)$", "");
       return new ScenarioDocument(root, name, new RateCsvImport(file.resolveSibling("")));
     } catch (IOException e) {

@@ -33,8 +33,17 @@ class ScenarioDocumentTest {
     return ScenarioDocument.parse(yaml, "test.yaml").resolve();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "# workload: {rate: 5}\n", "---\n"})
+  void refusesAFileWithoutKeys(String text, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("tonight.yaml"), text);
+
+    assertThatThrownBy(() -> ScenarioDocument.load(file.toString()))
+        .hasMessageContaining("tonight.yaml: has no keys");
+  }
+
   @Test
-  void emptyFileIsTheEveningRelease() {
+  void defaultsAreTheEveningRelease() {
     Scenario scenario = parseScenario("");
 
     assertThat(scenario.topology()).isEqualTo(new Topology(4, 8, 16, 5, 3));

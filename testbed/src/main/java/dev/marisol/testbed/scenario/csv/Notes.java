@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 
 /**
- * Checks the texts outside a file's series, such as titles, comments and footers. No list of
- * phrases covers every way to state a unit or a multiplier, so any number or unknown word in a note
- * needs {@code rate_unit}. Other notes are read as a header would be, and must not contradict the
- * rates.
+ * Checks the texts outside a file's series, such as titles, comments and footers. A note needs
+ * {@code rate_unit} if it may give the rates another unit or multiplier: by a number, by a unit or
+ * multiplier that a header could have, or by a phrase such as {@code per node} or {@code in lakh}.
+ * If the header states no unit, any free text needs it.
  */
 final class Notes {
   /** A date or a clock time, such as an export's time stamp. */
@@ -35,18 +36,43 @@ final class Notes {
   /** Excel's first line, which names the delimiter, and a text without letters. */
   private static final Pattern NO_WORDS = Pattern.compile("sep=|\\P{L}*");
 
-  /** Words that name a part of the file or its date, and say nothing about the rates. */
-  private static final Set<String> LAYOUT_WORDS =
-      Set.of("comment", "exported", "for", "note", "notes", "series", "unit");
+  /** A text that only names a part of the file, such as a column. */
+  private static final Pattern LAYOUT_WORD =
+      Pattern.compile("(?i)annotations?|comments?|descriptions?|events?|notes?|remarks?|series");
 
-  private static final String ADVICE =
-      ", which may describe the rates; set workload.rate_csv.rate_unit (per_second for"
-          + " requests/s), and workload.rate_factor if they need a multiplier";
+  /** The forms in which a word that the reader does not know is a unit or a multiplier. */
+  private static final Pattern SCALE_PHRASE =
+      Pattern.compile(
+          "(?iU)\\b(?:per|pro|par|por|je) \\w|\\b(?:units?|scale|factor) ?[:=]"
+              + "|\\b(?:scaled|multipl(?:y|ied)|divided?) by\\b"
+              + "|(?:^\\W*|\\(|\\b(?:figures|values|numbers|rates|requests) )(?:in|en|em) \\w+\\W*$");
+
+  /** Words for powers of ten, and some units, that {@link RateLabel} does not convert. */
+  private static final Pattern MAGNITUDE =
+      Pattern.compile(
+          "(?iU)\\b(?:tens|dozens?|lakhs?|lacs?|crores?|kilo|mega|tausende?n?|tsd|mrd|duizend\\w*"
+              + "|mill?(?:e|es|iers?|hares|i[oa]\\w+|ones|hões|joen\\w*)|migliaia|tusen|tys|mln|тыс\\w*|млн"
+              + "|tp[mh])\\b|[百千万萬億亿]");
 
   private Notes() {}
 
   /** Refuses {@code note} if it may mean that the rates are not in {@code scales}. */
   static void requireNoUnit(Cell note, Set<RateColumn.Scale> scales) {
+    requireSameScale(note, scales);
+    if (findQueryUnit(note).isPresent()) {
+      return;
+    }
+    if (NUMBER.matcher(removeTimeStamps(note)).find()) {
+      throw createError(note, "has a number outside the table", scales);
+    }
+    if (RateLabel.parseNote(note.text()).namesLongerPeriod()
+        || QUERY_SYMBOL.matcher(note.text()).find()) {
+      throw createError(note, "has a query or a unit of time", scales);
+    }
+  }
+
+  /** Refuses {@code note} if it states a multiplier or a unit that {@code scales} lack. */
+  static void requireSameScale(Cell note, Set<RateColumn.Scale> scales) {
     Optional<RateUnit> queryUnit = findQueryUnit(note);
     RateLabel label = RateLabel.parseNote(note.text());
     if (label.multiplier() != 1
@@ -64,43 +90,51 @@ final class Notes {
           note,
           "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
     }
-    if (queryUnit.isPresent()) {
-      return;
-    }
-    if (NUMBER.matcher(removeTimeStamps(note)).find()) {
-      throw new RateCsvException(note, "has a number outside the table" + ADVICE);
-    }
-    if (label.namesLongerPeriod() || QUERY_SYMBOL.matcher(note.text()).find()) {
-      throw new RateCsvException(note, "has a query or a unit of time" + ADVICE);
-    }
   }
 
   /**
    * Refuses free text in a file whose header and cells state no unit, unless one of {@code notes}
    * is wholly a unit.
    */
-  static void requireNoFreeText(List<Cell> notes) {
+  static void requireNoFreeText(List<Cell> notes, Set<RateColumn.Scale> scales) {
     if (notes.stream().anyMatch(Notes::isUnit)) {
       return;
     }
     for (Cell note : notes) {
-      if (!RateColumn.isMissing(note) && !NO_WORDS.matcher(removeTimeStamps(note)).matches()) {
-        throw new RateCsvException(note, "is free text beside a header without a unit" + ADVICE);
+      if (!RateColumn.isMissing(note)
+          && !NO_WORDS.matcher(removeTimeStamps(note)).matches()
+          && !LAYOUT_WORD.matcher(note.text()).matches()) {
+        throw createError(note, "is free text beside a header without a unit", scales);
       }
     }
   }
 
-  /** Refuses {@code note} if it has an unknown word, which could be a unit or a multiplier. */
-  static void requireKnownWords(Cell note) {
+  /** Refuses {@code note} if it seems to state a unit or a multiplier in unknown words. */
+  static void requireNoScalePhrase(Cell note, Set<RateColumn.Scale> scales) {
     String text = removeTimeStamps(note);
-    if (RateColumn.isMissing(note) || NO_WORDS.matcher(text).matches() || isUnit(note)) {
-      return;
+    RateLabel label = RateLabel.parseNote(text);
+    // requireSameScale has compared a known unit or multiplier with that of the rates.
+    String unknownText = String.join(" ", label.unknownWords());
+    boolean hasKnownScale = label.multiplier() != 1 || !label.periods().isEmpty();
+    if (MAGNITUDE.matcher(unknownText).find()
+        || (!unknownText.isEmpty()
+            && SCALE_PHRASE.matcher(hasKnownScale ? unknownText : text).find())) {
+      throw createError(note, "has an unknown unit or multiplier", scales);
     }
-    for (String word : RateLabel.parseNote(text).unknownWords()) {
-      if (!NO_WORDS.matcher(word).matches() && !LAYOUT_WORDS.contains(word)) {
-        throw new RateCsvException(note, "has the unknown word \"%.40s\"".formatted(word) + ADVICE);
-      }
-    }
+  }
+
+  /** The advice names the unit that the header or the cells state. */
+  private static RateCsvException createError(
+      Cell note, String cause, Set<RateColumn.Scale> scales) {
+    return new RateCsvException(
+        note,
+        "%s, which may describe the rates; set workload.rate_csv.rate_unit (they read as %s), and workload.rate_factor if they need a multiplier"
+            .formatted(
+                cause,
+                scales.stream()
+                    .map(scale -> scale.unit().getKeyValue())
+                    .distinct()
+                    .collect(Collectors.joining(" and "))));
   }
 
   private static boolean isUnit(Cell note) {

@@ -22,11 +22,13 @@ import java.util.stream.Stream;
  * Converts the cells of a rate column to requests/s.
  *
  * @param notes the cells outside the column that may state its unit or multiplier
+ * @param rowRemarks the texts of the columns that describe single rows
  * @param footerRows the rows below the last time
  * @param bucketSeconds supplies the time between two rows, for {@link RateUnit#PER_ROW}
  */
 record RateColumn(
     List<Cell> notes,
+    List<Cell> rowRemarks,
     List<FooterRow> footerRows,
     String header,
     RateCsv.Options options,
@@ -58,6 +60,10 @@ record RateColumn(
     boolean hasDefaultUnit = header.equalsIgnoreCase("rate");
     RateLabel label =
         RateLabel.parseLabel(hasDefaultUnit || queryUnit.isPresent() ? "req/s" : header);
+    if (options.rateUnit() != null && !hasDefaultUnit) {
+      requireUnitOfHeader(
+          options.rateUnit(), queryUnit.isPresent() ? List.of(queryUnit) : label.periods());
+    }
     Set<Scale> scales = new LinkedHashSet<>();
     Optional<RateUnit> columnUnit =
         Optional.ofNullable(options.rateUnit()).or(() -> queryUnit).or(label::findUnit);
@@ -90,13 +96,7 @@ record RateColumn(
       if (options.rateUnit() != null && options.rateUnit() != unit) {
         throw new RateCsvException(cell, "has another unit than workload.rate_csv.rate_unit");
       }
-      double unitSeconds =
-          switch (unit) {
-            case PER_SECOND -> 1;
-            case PER_MINUTE -> 60;
-            case PER_HOUR -> 3600;
-            case PER_ROW -> secondsPerRow;
-          };
+      double unitSeconds = unit.getSeconds(() -> secondsPerRow);
       scales.add(new Scale(unit, label.multiplier() * cellLabel.multiplier()));
       numberCells.add(new Cell(cell.rowNumber(), matcher.group(1)));
       multipliers.add(label.multiplier() * cellLabel.multiplier() / unitSeconds);
@@ -115,6 +115,19 @@ record RateColumn(
         .toList();
   }
 
+  /** {@code rate_unit} settles what a file leaves open, and cannot overrule its header. */
+  private void requireUnitOfHeader(RateUnit option, List<Optional<RateUnit>> headerPeriods) {
+    if (headerPeriods.size() != 1 || headerPeriods.get(0).isEmpty()) {
+      return;
+    }
+    RateUnit stated = headerPeriods.get(0).orElseThrow();
+    if (stated.getSeconds(bucketSeconds) != option.getSeconds(bucketSeconds)) {
+      throw new RateCsvException(
+          "workload.rate_csv.rate_unit is %s, but the header \"%.80s\" means %s; set it to that, or correct the header"
+              .formatted(option.getKeyValue(), header, stated.getKeyValue()));
+    }
+  }
+
   /** Refuses a note or a footer that may give {@code cells} another unit than {@code scales}. */
   private void checkNotes(List<Cell> cells, Set<Scale> scales, boolean isUnitAssumed) {
     List<Cell> freeTexts = new ArrayList<>(notes);
@@ -130,12 +143,14 @@ record RateColumn(
     }
     Stream.concat(freeTexts.stream(), statisticNames.stream())
         .forEach(note -> Notes.requireNoUnit(note, scales));
+    rowRemarks.forEach(remark -> Notes.requireSameScale(remark, scales));
     if (isUnitAssumed) {
-      Notes.requireNoFreeText(freeTexts);
+      Notes.requireNoFreeText(freeTexts, scales);
     }
     // A query defines its result, and its export has the tool's own labels around the series.
     if (findQueryUnit().isEmpty()) {
-      freeTexts.forEach(Notes::requireKnownWords);
+      Stream.concat(freeTexts.stream(), rowRemarks.stream())
+          .forEach(note -> Notes.requireNoScalePhrase(note, scales));
     }
   }
 
@@ -154,7 +169,7 @@ record RateColumn(
     List<Double> rates;
     try {
       rates =
-          new RateColumn(notes, List.of(), header, options, bucketSeconds)
+          new RateColumn(notes, rowRemarks, List.of(), header, options, bucketSeconds)
               .parseRates(Stream.concat(cells.stream(), Stream.of(candidate)).toList());
     } catch (RateCsvException e) {
       // The candidate is not written as the rates are, so it remains a note.

@@ -28,11 +28,9 @@ import org.jspecify.annotations.Nullable;
  * sum(rate(...))}, {@code sum:metric{...}.as_rate()} or {@code RequestCount}. The header {@code
  * rate} means requests/s. UTF-16, semicolons and tabs are accepted.
  *
- * <p>Any number in a title, a comment, a footer or a text column needs {@code rate_unit}, except a
- * date, a clock time, the digits of a name such as {@code us-east-1}, and a footer with the sum,
- * mean, minimum or maximum of the rates. So does another unit or multiplier there, a query, a
- * minute or an hour. Other words are not interpreted, so under the header {@code rate} any text
- * needs it, unless a note is wholly the unit.
+ * <p>Titles, comments, footers and text columns are skipped, unless {@link Notes} finds that they
+ * may give the rates another unit or multiplier. Then {@code rate_unit} is needed, which must agree
+ * with the header.
  */
 public final class RateCsv {
   /** The keys of {@code workload.rate_csv}; the file itself must settle each null option. */
@@ -94,6 +92,7 @@ public final class RateCsv {
                         timeIndex,
                         rateIndex,
                         body.stream().filter(hasRate.or(hasTime).negate()).flatMap(List::stream)),
+                table.withRows(rows).listRowRemarks(timeIndex, rateIndex),
                 footer.stream()
                     .map(row -> new RateColumn.FooterRow(row, row.get(rateIndex)))
                     .toList(),

@@ -96,37 +96,69 @@ record Table(
 
   /**
    * Returns the first cell with each text that may describe the rates: titles, comments, {@code
-   * otherCells}, and columns that hold neither the times nor a series.
+   * otherCells}, and the header and the one text of a column that holds no times and no series.
    */
   List<Cell> listNotes(int timeIndex, int rateIndex, Stream<Cell> otherCells) {
-    Stream<Cell> noteColumns =
-        IntStream.range(0, headerCells.size())
-            .filter(index -> index != timeIndex && index != rateIndex)
-            .boxed()
-            .flatMap(this::streamColumnNotes);
-    Map<String, Cell> notesByText = new LinkedHashMap<>();
-    Stream.of(titleCells.stream(), commentCells.stream(), otherCells, noteColumns)
-        .flatMap(cells -> cells)
-        .forEach(cell -> notesByText.putIfAbsent(cell.text(), cell));
-    return List.copyOf(notesByText.values());
+    Stream<Cell> columnNotes =
+        streamOtherColumns(timeIndex, rateIndex)
+            .flatMap(
+                index ->
+                    Stream.concat(
+                        isSeries(index) ? Stream.empty() : Stream.of(headerCells.get(index)),
+                        listTexts(index).size() > 1 ? Stream.empty() : listTexts(index).stream()));
+    return listDistinct(
+        Stream.of(titleCells.stream(), commentCells.stream(), otherCells, columnNotes)
+            .flatMap(cells -> cells));
   }
 
   /**
-   * The header and the units of another series describe only that series. A text such as {@code
-   * 1/min} looks like a value, but a series varies, or has plain numbers below a header.
+   * Returns the texts of each column that has several, and so describes rows and not the series.
    */
-  private Stream<Cell> streamColumnNotes(int index) {
-    Cell header = headerCells.get(index);
-    List<Cell> cells = rows.stream().map(row -> row.get(index)).toList();
-    List<String> values = cells.stream().filter(Table::isValue).map(Cell::text).distinct().toList();
-    boolean isSeries =
-        values.size() > 1
-            || (values.size() == 1
-                && !header.text().isEmpty()
-                && PLAIN_NUMBER.matcher(values.get(0)).matches());
-    return isSeries
-        ? cells.stream().filter(cell -> !isValue(cell))
-        : Stream.concat(Stream.of(header), cells.stream());
+  List<Cell> listRowRemarks(int timeIndex, int rateIndex) {
+    return streamOtherColumns(timeIndex, rateIndex)
+        .map(this::listTexts)
+        .filter(texts -> texts.size() > 1)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private Stream<Integer> streamOtherColumns(int timeIndex, int rateIndex) {
+    return IntStream.range(0, headerCells.size())
+        .filter(index -> index != timeIndex && index != rateIndex)
+        .boxed();
+  }
+
+  /** The header and the units of another series describe only that series, so it has few texts. */
+  private List<Cell> listTexts(int index) {
+    boolean isSeries = isSeries(index);
+    return listDistinct(
+        rows.stream()
+            .map(row -> row.get(index))
+            .filter(cell -> !RateColumn.isMissing(cell) && !(isSeries && isValue(cell))));
+  }
+
+  /**
+   * A text such as {@code 1/min} looks like a value, but a series varies, or has plain numbers
+   * below a header.
+   */
+  private boolean isSeries(int index) {
+    List<String> values =
+        rows.stream()
+            .map(row -> row.get(index))
+            .filter(Table::isValue)
+            .map(Cell::text)
+            .distinct()
+            .toList();
+    return values.size() > 1
+        || (values.size() == 1
+            && !headerCells.get(index).text().isEmpty()
+            && PLAIN_NUMBER.matcher(values.get(0)).matches());
+  }
+
+  private static List<Cell> listDistinct(Stream<Cell> cells) {
+    Map<String, Cell> cellsByText = new LinkedHashMap<>();
+    cells.forEach(cell -> cellsByText.putIfAbsent(cell.text(), cell));
+    return List.copyOf(cellsByText.values());
   }
 
   List<Integer> listFilledColumns() {

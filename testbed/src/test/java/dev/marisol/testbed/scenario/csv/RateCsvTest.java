@@ -261,24 +261,22 @@ class RateCsvTest {
     }
   }
 
-  /** An unknown word could be a multiplier or a unit, whatever the header and other notes state. */
+  /** These words are a multiplier or a unit, whatever the header and other notes state. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "in lakh",
         "in Tausend",
+        "Angaben in Tsd.",
+        "Load (en milliers)",
+        "values in myriads",
+        "unit: grand",
         "万",
         "per node",
-        "Evening release",
-        "with an increase (forecast)",
-        "hits/s",
-        "Daily export of GET /api/m",
-        "dates are d/m/y",
-        "as per the forecast",
-        "gateway-3 in us-east-1",
-        "host_name {job=gateway}"
+        "requests per second per node",
+        "as per the forecast"
       })
-  void refusesANoteWithAnUnknownWordUnlessRateUnitIsSet(String note) throws IOException {
+  void refusesANoteWithAnUnknownScaleUnlessRateUnitIsSet(String note) throws IOException {
     List<String> texts = new ArrayList<>(listFilesWithNote("rps", note));
     texts.add("%s\ns,load\n0,900.5 req/s\n60,45200 req/s\n".formatted(note));
     texts.add("requests per second\n%s\ns,rate\n0,900.5\n60,45200\n".formatted(note));
@@ -297,7 +295,16 @@ class RateCsvTest {
         "total requests per second",
         "sum by (job) (irate(http_requests_total{code=200}[$__rate_interval]))",
         "Exported 2027-01-08 18:00",
-        "Forecast for 8 January 2027"
+        "Forecast for 8 January 2027",
+        "Evening release",
+        "Ticket sale in Berlin",
+        "Evening release in requests per second",
+        "with an increase (forecast)",
+        "hits/s",
+        "Daily export of GET /api/m",
+        "dates are d/m/y",
+        "gateway-3 in us-east-1",
+        "host_name {job=gateway}"
       })
   void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
     for (String text : listFilesWithNote("rps", note)) {
@@ -315,6 +322,37 @@ class RateCsvTest {
 
     refusesAnotherUnitOrMultiplierInAnyNote(
         frames.get(random.nextInt(frames.size())).formatted(number));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rps", "rate"})
+  void skipsAColumnOfRemarksUnlessOneStatesAScale(String header) throws IOException {
+    String format = "s,%s,Remarks\n0,900.5,TV spot 2 ends\n60,45200,%s\n";
+
+    assertThat(readText(format.formatted(header, "doors open for 5 minutes"), INFERRED))
+        .isEqualTo(EXPECTED_ROWS);
+    for (String remark : List.of("in thousands", "in lakh", "req/min")) {
+      assertThatThrownBy(() -> readText(format.formatted(header, remark), INFERRED))
+          .hasMessageContainingAll(remark, "rate_unit");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Requests per minute", "Searches per minute", "hits/min", "rpm"})
+  void refusesARateUnitThatContradictsTheHeader(String header) throws IOException {
+    String text = "Release 2027\ns,%s\n0,54030\n60,2712000\n".formatted(header);
+
+    assertThatThrownBy(() -> readText(text, createColumnOptions(RateUnit.PER_SECOND)))
+        .hasMessageContainingAll("rate_unit is per_second", header, "means per_minute");
+    assertThat(readText(text, createColumnOptions(RateUnit.PER_MINUTE))).isEqualTo(EXPECTED_ROWS);
+    assertThat(readText(text, createColumnOptions(RateUnit.PER_ROW))).isEqualTo(EXPECTED_ROWS);
+  }
+
+  @Test
+  void suggestsTheUnitOfTheHeader() {
+    assertThatThrownBy(() -> readText("Release 2027\ns,Requests per minute\n0,1\n60,2\n", INFERRED))
+        .hasMessageContaining("per_minute")
+        .hasMessageNotContaining("per_second");
   }
 
   @Test
