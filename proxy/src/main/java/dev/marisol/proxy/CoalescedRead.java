@@ -2,37 +2,19 @@ package dev.marisol.proxy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.NanoClock;
+import dev.marisol.proxy.ReadCoalescer.SharedRequest;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpStatusClass;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * leader: it runs an {@link Exchange}, and copies the response as that passes through. The others
  * wait for the copy, and run their own exchange if the response may not be shared.
  *
- * <p>Reads are identical if their method, target and all their headers are, apart from the client's
- * address and {@link #PER_REQUEST_HEADERS}. So no list of credential headers has to be complete.
+ * <p>A leader that is late may have hung, so its followers elect another. They go on waiting for
+ * the earlier ones too, and take the first response. Confined to its event loop.
  */
 final class CoalescedRead extends LoopMember implements RequestHandler, ClientStream {
   static final int MAX_SHARED_BYTES = 1 << 20;
@@ -49,45 +31,40 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
   /** A response whose body takes longer may be an endless stream. */
   private static final long MAX_BODY_NANOS = SECONDS.toNanos(1);
 
-  /** A leader that hangs must not attract followers for longer than this, or than the timeout. */
+  /** A leader is late after this time, or after the timeout. */
   private static final long MAX_LEAD_NANOS = SECONDS.toNanos(5);
 
-  /** A follower whose leader was shed or hung joins another, so that no stampede follows. */
-  private static final int MAX_JOIN_COUNT = 3;
-
-  private static final Set<String> PER_REQUEST_HEADERS =
-      Stream.of(
-              RequestRewriter.FORWARDED_FOR.toString(),
-              ContextHeaders.TIMEOUT_HEADER,
-              ContextHeaders.RETRY_HEADER,
-              "traceparent",
-              "tracestate",
-              "x-request-id",
-              "x-amzn-trace-id")
-          .map(name -> name.toLowerCase(Locale.ROOT))
-          .collect(Collectors.toUnmodifiableSet());
-
-  private static final Pattern PRIVATE_DIRECTIVE = Pattern.compile("(?i)private|no-store");
-
-  /** What identical reads have in common. */
-  record Key(HttpMethod method, String target, List<String> headerLines) {}
-
-  /** A complete response. No thread changes its headers or its body. */
-  record SharedResponse(HttpResponseStatus status, HttpHeaders headers, ByteBuf body) {}
+  /** A follower whose leader has no answer for it joins another, so that no stampede follows. */
+  private static final int MAX_REJOIN_COUNT = 2;
 
   private final ProxyLoop loop;
   private final ClientRequest request;
   private final RouteTable.Match match;
   private final long arrivalNanos = NanoClock.SYSTEM.nanoTime();
-  private @Nullable ClientStream client;
-  private @Nullable Exchange exchange;
 
-  /** Not null while this is a leader whose followers wait. */
-  private @Nullable CompletableFuture<Optional<SharedResponse>> result;
+  /** As of the arrival, since an exchange replaces the header with the time left. */
+  private final long timeoutNanos;
+
+  /** The requests that it waits for, the latest last. Empty once its response has begun. */
+  private final List<SharedRequest> followed = new ArrayList<>();
+
+  /** Null once the client has left, or {@link #writer} has it. */
+  private @Nullable ClientStream client;
+
+  private @Nullable Exchange exchange;
+  private @Nullable SharedResponseWriter writer;
+
+  /** Not null while it is a leader that may have followers. */
+  private @Nullable SharedRequest led;
 
   private @Nullable SharedResponse copy;
+
+  /** When the leader is late, or the body that it copies is. */
   private long sharingEndNanos;
-  private int joinCount;
+
+  private boolean isLate;
+  private boolean hasWaited;
+  private int rejoinCount;
 
   CoalescedRead(
       ProxyLoop loop, ClientStream client, ClientRequest request, RouteTable.Match match) {
@@ -95,109 +72,121 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     this.client = client;
     this.request = request;
     this.match = match;
+    timeoutNanos = readTimeoutNanos();
   }
 
   @Override
   public void start() {
-    CompletableFuture<Optional<SharedResponse>> shared =
-        loop.controls.coalescer.load(
-            createKey(request.head()),
-            () -> {
-              result = new CompletableFuture<>();
-              return result;
-            });
-    joinCount++;
-    if (result != null) {
-      sharingEndNanos =
-          loop.getCoarseNanos()
-              + ProxyLoop.SWEEP_PERIOD_NANOS
-              + Math.min(MAX_LEAD_NANOS, loop.controls.settings.timeout().toNanos());
-      loop.addMember(this);
-      startExchange(this);
-    } else {
+    SharedRequest shared = loop.controls.coalescer.joinRequest(this, request.head(), match.route());
+    if (shared.leader != this) {
+      hasWaited = true;
+      followed.add(shared);
       loop.controls.metrics.followers.inc();
-      var unused =
-          shared.whenCompleteAsync(
-              (response, failure) -> {
-                if (failure == null) {
-                  answerFollower(response);
-                } else if (joinCount < MAX_JOIN_COUNT && client != null) {
-                  start();
-                } else {
-                  answerFollower(Optional.empty());
-                }
-              },
-              loop.eventLoop);
-    }
-  }
-
-  private static Key createKey(HttpRequest head) {
-    List<String> lines = new ArrayList<>();
-    for (Map.Entry<String, String> header : head.headers()) {
-      String name = header.getKey().toLowerCase(Locale.ROOT);
-      if (!PER_REQUEST_HEADERS.contains(name)) {
-        lines.add(name + ":" + header.getValue());
-      }
-    }
-    return new Key(head.method(), head.uri(), lines);
-  }
-
-  private void startExchange(ClientStream target) {
-    exchange = new Exchange(loop, target, request, match);
-    exchange.startAt(arrivalNanos, NanoClock.SYSTEM.nanoTime());
-  }
-
-  private void answerFollower(Optional<SharedResponse> shared) {
-    ClientStream follower = client;
-    if (follower == null) {
       return;
     }
-    if (shared.isEmpty()) {
-      startExchange(follower);
+    led = shared;
+    sharingEndNanos =
+        loop.getCoarseNanos()
+            + ProxyLoop.SWEEP_PERIOD_NANOS
+            + Math.min(MAX_LEAD_NANOS, loop.controls.settings.timeout().toNanos());
+    loop.addMember(this);
+    startExchange();
+  }
+
+  /**
+   * The wait for a leader counts only against a timeout that the client has stated. The configured
+   * one ends no request, so the gate must not shed a client that still waits as expired.
+   */
+  private void startExchange() {
+    long nowNanos = NanoClock.SYSTEM.nanoTime();
+    boolean restartsDeadline =
+        hasWaited && !request.head().headers().contains(ContextHeaderNames.TIMEOUT);
+    exchange = new Exchange(loop, this, request, match);
+    exchange.startAt(restartsDeadline ? nowNanos : arrivalNanos, nowNanos);
+  }
+
+  // The events of a follower.
+
+  private void onLeaderLate(SharedRequest shared) {
+    if (dependsOn(shared)) {
+      start();
+    }
+  }
+
+  private void onLeaderShed(SharedRequest shared) {
+    boolean mustRejoin = dependsOn(shared);
+    followed.remove(shared);
+    if (mustRejoin && rejoinCount++ < MAX_REJOIN_COUNT) {
+      start();
+    } else if (mustRejoin) {
+      startExchange();
+    }
+  }
+
+  private void onUnshareableResponse(SharedRequest shared) {
+    boolean mustSend = exchange == null && followed.contains(shared);
+    followed.remove(shared);
+    if (mustSend) {
+      startExchange();
+    }
+  }
+
+  private void onSharedResponse(SharedRequest shared, SharedResponse response) {
+    if (!followed.contains(shared)) {
       return;
     }
-    SharedResponse response = shared.get();
+    if (!response.isValidFor(getAddresses(), timeoutNanos)) {
+      onLeaderShed(shared);
+      return;
+    }
     loop.controls.metrics.coalescedRequests.inc();
-    match.route().recordResponse(response.status.code());
+    match.route().recordResponse(response.status().code());
     match.route().recordLatency(NanoClock.SYSTEM.nanoTime() - arrivalNanos);
-    boolean isEmpty = !response.body.isReadable();
-    follower.writeHead(
-        new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status, response.headers.copy()),
-        isEmpty);
-    if (!isEmpty) {
-      follower.writeContent(
-          new DefaultLastHttpContent(
-              Unpooled.wrappedBuffer(response.body.array(), 0, response.body.readableBytes())));
+    SharedResponseWriter started =
+        new SharedResponseWriter(loop, Objects.requireNonNull(client), response);
+    releaseClient();
+    writer = started;
+    started.start();
+  }
+
+  /** Returns whether {@code shared} is the latest attempt to get its response. */
+  private boolean dependsOn(SharedRequest shared) {
+    return exchange == null && !followed.isEmpty() && followed.get(followed.size() - 1) == shared;
+  }
+
+  private void stopFollowing() {
+    followed.forEach(shared -> shared.removeFollower(this));
+    followed.clear();
+  }
+
+  private List<String> getAddresses() {
+    return request.head().headers().getAll(RequestRewriter.FORWARDED_FOR);
+  }
+
+  private long readTimeoutNanos() {
+    String text = request.head().headers().get(ContextHeaderNames.TIMEOUT);
+    try {
+      return loop.controls
+          .contextHeaders
+          .readContext(text, /* retryValue= */ null, match.priority(), () -> 0, 0)
+          .deadline()
+          .getTimeoutNanos();
+    } catch (IllegalArgumentException malformed) {
+      return 0;
     }
   }
 
-  /** A client error may be the leader's own, such as a malformed deadline. */
-  private static boolean isShareable(HttpResponse head) {
-    HttpHeaders headers = head.headers();
-    return head.status().codeClass() != HttpStatusClass.CLIENT_ERROR
-        && !headers.contains(HttpHeaderNames.SET_COOKIE)
-        && headers.getAll(HttpHeaderNames.CACHE_CONTROL).stream()
-            .noneMatch(PRIVATE_DIRECTIVE.asPredicate())
-        && headers.getAll(HttpHeaderNames.VARY).stream()
-            .flatMap(names -> Arrays.stream(names.split(",")))
-            .map(name -> name.strip().toLowerCase(Locale.ROOT))
-            .noneMatch(name -> name.equals("*") || PER_REQUEST_HEADERS.contains(name));
-  }
+  // The events of its own exchange.
 
   @Override
   public void writeHead(HttpResponse head, boolean isLast) {
-    if (result != null && head.status().code() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
-      resignAsLeader();
-    } else if (result != null && !Responses.isInformational(head)) {
-      if (isShareable(head)) {
-        // The garbage collector frees a buffer that wraps an array.
-        ByteBuf body =
-            new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, MAX_SHARED_BYTES);
-        copy = new SharedResponse(head.status(), head.headers().copy(), body);
-        sharingEndNanos = loop.getCoarseNanos() + MAX_BODY_NANOS;
+    if (!Responses.isInformational(head)) {
+      stopFollowing();
+      if (led != null) {
+        beginSharing(led, head);
       }
-      if (isLast || copy == null) {
-        endSharing(copy);
+      if (isLast && copy != null) {
+        shareCopy(copy);
       }
     }
     if (client != null) {
@@ -205,18 +194,30 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     }
   }
 
+  private void beginSharing(SharedRequest shared, HttpResponse head) {
+    boolean isShareable = SharedResponse.isShareable(head);
+    boolean isPublic = isShareable && loop.controls.coalescer.recordResponse(match.route(), head);
+    if (head.status().code() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      endSharing(CoalescedRead::onLeaderShed);
+    } else if (!isShareable || shared.close().isEmpty()) {
+      endSharing(CoalescedRead::onUnshareableResponse);
+    } else {
+      copy =
+          new SharedResponse(
+              head.status(),
+              head.headers().copy(),
+              new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, MAX_SHARED_BYTES),
+              isPublic,
+              getAddresses(),
+              timeoutNanos);
+      sharingEndNanos = loop.getCoarseNanos() + MAX_BODY_NANOS;
+    }
+  }
+
   @Override
   public void writeContent(HttpContent content) {
     if (copy != null) {
-      ByteBuf bytes = content.content();
-      if (bytes.readableBytes() > copy.body.maxWritableBytes()) {
-        endSharing(null);
-      } else {
-        copy.body.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
-        if (content instanceof LastHttpContent last) {
-          endSharing(last.trailingHeaders().isEmpty() ? copy : null);
-        }
-      }
+      copyContent(copy, content);
     }
     if (client != null) {
       client.writeContent(content);
@@ -225,41 +226,64 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
     }
   }
 
-  private void endSharing(@Nullable SharedResponse response) {
-    CompletableFuture<Optional<SharedResponse>> pending = result;
-    result = null;
+  private void copyContent(SharedResponse response, HttpContent content) {
+    ByteBuf bytes = content.content();
+    if (bytes.readableBytes() > response.body().maxWritableBytes()
+        || (content instanceof LastHttpContent last && !last.trailingHeaders().isEmpty())) {
+      endSharing(CoalescedRead::onUnshareableResponse);
+      return;
+    }
+    response.body().writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
+    if (content instanceof LastHttpContent) {
+      shareCopy(response);
+    }
+  }
+
+  private void shareCopy(SharedResponse response) {
+    endSharing((follower, shared) -> follower.onSharedResponse(shared, response));
+  }
+
+  private void endSharing(BiConsumer<CoalescedRead, SharedRequest> event) {
+    SharedRequest shared = led;
+    led = null;
     copy = null;
     loop.removeMember(this);
-    if (pending != null) {
-      pending.complete(Optional.ofNullable(response));
+    if (shared != null) {
+      notifyFollowers(shared, event);
       if (client == null) {
         loop.eventLoop.execute(Objects.requireNonNull(exchange)::onAbort);
       }
     }
   }
 
-  @Override
-  void checkTimeouts(long nowNanos) {
-    if (nowNanos - sharingEndNanos < 0) {
-      return;
-    }
-    if (copy != null) {
-      endSharing(null);
-    } else if (!match.isLongPoll()) {
-      resignAsLeader();
+  private static void notifyFollowers(
+      SharedRequest shared, BiConsumer<CoalescedRead, SharedRequest> event) {
+    for (CoalescedRead follower : shared.close()) {
+      follower.loop.eventLoop.execute(() -> event.accept(follower, shared));
     }
   }
 
-  private void resignAsLeader() {
-    Objects.requireNonNull(result)
-        .completeExceptionally(new IOException("the leader was shed or hung"));
-    endSharing(null);
+  @Override
+  void checkTimeouts(long nowNanos) {
+    SharedRequest shared = Objects.requireNonNull(led);
+    boolean isDue = nowNanos - sharingEndNanos >= 0;
+    if ((client == null && shared.closeIfUnused()) || (isDue && copy != null)) {
+      endSharing(CoalescedRead::onUnshareableResponse);
+    } else if (isDue && !isLate && !match.isLongPoll()) {
+      isLate = true;
+      notifyFollowers(shared, CoalescedRead::onLeaderLate);
+    }
   }
 
   /** A slow leader must not delay its followers, so it buffers what may be shared. */
   @Override
   public boolean isWritable() {
-    return result != null || client == null || client.isWritable();
+    return copy != null || client == null || client.isWritable();
+  }
+
+  @Override
+  public boolean hasSentWithin(long periodNanos) {
+    return client != null && client.hasSentWithin(periodNanos);
   }
 
   /** A read has no body to stop reading. */
@@ -268,11 +292,14 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   @Override
   public void abort() {
-    endSharing(null);
+    stopFollowing();
+    endSharing(CoalescedRead::onLeaderShed);
     if (client != null) {
       client.abort();
     }
   }
+
+  // The events of its client.
 
   @Override
   public void onContent(HttpContent content) {
@@ -281,16 +308,36 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   @Override
   public void onWritable() {
-    if (exchange != null) {
+    if (writer != null) {
+      writer.writePieces();
+    } else if (exchange != null) {
       exchange.onWritable();
     }
   }
 
-  /** A leader's exchange continues for its followers. */
+  @Override
+  public void onInputClosed() {
+    if (client != null && exchange != null && (led == null || led.closeIfUnused())) {
+      exchange.onInputClosed();
+    }
+  }
+
   @Override
   public void onAbort() {
+    if (writer != null) {
+      writer.stop();
+    } else {
+      releaseClient();
+    }
+  }
+
+  /** A leader's exchange continues while it has followers. */
+  private void releaseClient() {
     client = null;
-    if (exchange != null && result == null) {
+    stopFollowing();
+    if (led != null && led.closeIfUnused()) {
+      endSharing(CoalescedRead::onUnshareableResponse);
+    } else if (led == null && exchange != null) {
       exchange.onAbort();
     }
   }

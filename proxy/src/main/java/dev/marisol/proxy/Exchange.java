@@ -364,6 +364,7 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
 
   private void recordResponse(HttpResponse head) {
     hasResponseBegun = true;
+    controls.coalescer.recordWrite(request);
     int statusCode = head.status().code();
     isAccepted = statusCode < HttpResponseStatus.BAD_REQUEST.code();
     HttpStatusClass statusClass = head.status().codeClass();

@@ -3,7 +3,6 @@ package dev.marisol.proxy;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.admission.WorkerGate;
-import dev.marisol.controls.cache.RequestCoalescer;
 import dev.marisol.controls.fairness.ClientGate;
 import dev.marisol.controls.fairness.ClientRanker;
 import dev.marisol.controls.fairness.WaitingRoom;
@@ -12,7 +11,6 @@ import dev.marisol.controls.routing.EndpointSelector;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
 
 /** The library's controls, which all event loops share. Thread-safe. */
 final class ProxyControls {
@@ -24,15 +22,12 @@ final class ProxyControls {
   /** Most incidents end within this time, and the waiting requests are then answered. */
   private static final Duration LONG_QUEUE_DURATION = Duration.ofSeconds(15);
 
-  private static final int MAX_COALESCED_COUNT = 100_000;
-
   final ProxySettings settings;
   final ProxyMetrics metrics = new ProxyMetrics();
   final WorkerGate gate;
   final ClientGate clientGate;
   final RetryBudget retryBudget = new RetryBudget(RETRY_RATIO);
-  final RequestCoalescer<CoalescedRead.Key, Optional<CoalescedRead.SharedResponse>> coalescer =
-      new RequestCoalescer<>(MAX_COALESCED_COUNT);
+  final ReadCoalescer coalescer;
   final ContextHeaders contextHeaders;
   final RouteTable routes;
   final List<Upstream> upstreams;
@@ -54,6 +49,7 @@ final class ProxyControls {
                 ? new ClientRanker(clients.burstCount(), NanoClock.SYSTEM, InstantSource.system())
                 : null,
             clients.ticketKey() == null ? null : new WaitingRoom(clients.ticketKey().getEncoded()));
+    coalescer = new ReadCoalescer(settings);
     contextHeaders = new ContextHeaders(settings.timeout());
     routes = new RouteTable(settings.routes(), metrics::createRoute);
     // Each loop takes the upstreams in turn as the home of a request.

@@ -57,7 +57,10 @@ final class ProxyMetrics {
           }
         },
         "reason");
-    registerGauge("limit", "The concurrency limit.", out -> out.call(gate.getLimit()));
+    registerGauge(
+        "limit",
+        "The sum of the limited routes' concurrency limits, or 10000 if no route is limited.",
+        out -> out.call(gate.getLimit()));
     registerGauge("running", "Admitted requests.", out -> out.call(gate.getRunningCount()));
     registerGauge("waiting", "Queued requests.", out -> out.call(gate.getWaitingCount()));
     registerGauge(

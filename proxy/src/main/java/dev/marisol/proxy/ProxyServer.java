@@ -186,7 +186,7 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   /** Returns the port of the metrics, or empty if none are served. */
-  public OptionalInt getMetricsPort() {
+  public synchronized OptionalInt getMetricsPort() {
     return metricsServer == null ? OptionalInt.empty() : OptionalInt.of(metricsServer.getPort());
   }
 
@@ -200,12 +200,14 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   /**
-   * Stops accepting, and waits up to {@code timeout} for the requests in progress to end.
+   * Releases both ports, and waits up to {@code timeout} for the requests in progress to end.
    *
    * @return the number of client connections that are still open
    */
   public int drain(Duration timeout) throws InterruptedException {
     long endNanos = System.nanoTime() + timeout.toNanos();
+    // A successor may start as soon as the listener has closed, and needs both ports.
+    closeMetricsServer();
     Objects.requireNonNull(listener).close().await();
     for (ProxyLoop loop : loops.values()) {
       loop.eventLoop.submit(loop::beginDraining).await();
@@ -221,9 +223,14 @@ public final class ProxyServer implements AutoCloseable {
   public void close() {
     resolver.shutdownNow();
     controls.upstreams.forEach(Upstream::stop);
+    closeMetricsServer();
+    group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+  }
+
+  private synchronized void closeMetricsServer() {
     if (metricsServer != null) {
       metricsServer.close();
+      metricsServer = null;
     }
-    group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
   }
 }

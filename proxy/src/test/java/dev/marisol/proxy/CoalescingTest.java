@@ -6,14 +6,21 @@ import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CoalescingTest {
@@ -25,15 +32,22 @@ class CoalescingTest {
 
   @BeforeEach
   void startLeader() throws IOException {
+    startLeader(options -> {});
+  }
+
+  private void startLeader(Consumer<ProxyFixture.Options> customizer, String... headers)
+      throws IOException {
     upstream = fixture.createUpstream();
     proxy =
         fixture.startProxy(
             options -> {
               options.coalesced = List.of(RoutePattern.parse("/events/*"));
               options.eventLoopCount = 2;
+              options.trustsForwardedHeaders = true;
+              customizer.accept(options);
             },
             upstream.getAddress());
-    leader = fixture.connect(proxy).writeGet("/events/1");
+    leader = fixture.connect(proxy).writeGet("/events/1", headers);
     server = upstream.accept();
     server.readHead();
   }
@@ -92,6 +106,9 @@ class CoalescingTest {
         "200 OK\nCache-Control: max-age=0, Private\nContent-Length: 0",
         "200 OK\nCache-Control: no-store\nContent-Length: 0",
         "200 OK\nVary: Accept, X-Forwarded-For\nContent-Length: 0",
+        "200 OK\nCache-Control: public, No-Cache\nContent-Length: 0",
+        "200 OK\nCache-Control: max-age=0, must-revalidate\nContent-Length: 0",
+        "200 OK\nPragma: no-cache\nContent-Length: 0",
         "200 OK\nVary: *\nContent-Length: 0",
         "403 Forbidden\nContent-Length: 0",
         "200 OK\nContent-Type: text/event-stream"
@@ -102,6 +119,113 @@ class CoalescingTest {
     upstream.serve((head, second) -> second.writeOk("own"));
 
     assertThat(follower.readMessageBody()).isEqualTo("own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b3",
+        "X-B3-TraceId",
+        "uber-trace-id",
+        "x-datadog-parent-id",
+        "X-Cloud-Trace-Context"
+      })
+  void ignoresATracingHeader(String name) throws Exception {
+    RawConnection follower = addFollower(name + ": 1");
+    server.writeOk("shared");
+
+    assertThat(follower.readMessageBody()).isEqualTo("shared");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "X-Other: 1, own",
+    "Cache-Control: public, ada",
+    "Cache-Control: max-age=60, ada",
+    "'Cache-Control: max-age=0, s-maxage=1', ada"
+  })
+  void anotherAddressGetsOnlyAPublicResponse(String header, String expectedBody) throws Exception {
+    RawConnection follower = addFollower("X-Forwarded-For: 192.0.2.1");
+    upstream.serve((head, second) -> second.writeOk("own"));
+    server.writeLines(
+        "HTTP/1.1 200 OK\nConnection: close\n" + header + "\nContent-Length: 3\n\nada");
+
+    assertThat(follower.readMessageBody()).isEqualTo(expectedBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 200", "60000, 504"})
+  void sharesAFailureUnlessTheLeadersTimeoutWasShorter(int timeoutMillis, int expectedStatus)
+      throws Exception {
+    startLeader(options -> {}, "Request-Timeout-Ms: " + timeoutMillis);
+    RawConnection follower = addFollower();
+    upstream.serve((head, second) -> second.writeOk("own"));
+    server.writeLines("HTTP/1.1 504 Timeout\nConnection: close\nContent-Length: 0\n\n");
+
+    assertThat(follower.readStatus()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void clientReadsItsOwnWriteAndOthersGoOnSharing() throws Exception {
+    upstream.serve((head, second) -> second.writeOk("new"));
+    String address = "X-Forwarded-For: 192.0.2.1";
+    RawConnection writer = fixture.connect(proxy);
+    writer
+        .writeLines("DELETE /events/1 HTTP/1.1\nHost: shop\n" + address + "\n\n")
+        .readMessageBody();
+    RawConnection follower = addFollower();
+
+    writer.writeGet("/events/1", address);
+    waitUntil(() -> upstream.requestCount.get() + readMetric(proxy, "followers_total") == 3);
+    server.writeLines("HTTP/1.1 200 OK\nCache-Control: public\nContent-Length: 3\n\nold");
+
+    assertThat(writer.readMessageBody()).isEqualTo("new");
+    assertThat(follower.readMessageBody()).isEqualTo("old");
+  }
+
+  @Test
+  void followersOfALateLeaderGetItsResponse() throws Exception {
+    startLeader(options -> options.timeout = Duration.ofSeconds(1));
+    List<RawConnection> followers = List.of(addFollower(), addFollower(), addFollower());
+    upstream.accept().readHead();
+    server.writeOk("late");
+
+    for (RawConnection follower : followers) {
+      assertThat(follower.readMessageBody()).isEqualTo("late");
+    }
+  }
+
+  @Test
+  void leaderWithoutFollowersEndsItsRequestWhenItsClientLeaves() throws Exception {
+    leader.close();
+
+    assertThat(server.isInputClosed()).isTrue();
+  }
+
+  /** The followers get the body at the same moment, and read it only afterwards. */
+  @Test
+  void followersThatDoNotReadTakeNoCopyOfALargeBody() throws Exception {
+    List<RawConnection> followers = new ArrayList<>();
+    for (int index = 0; index < 128; index++) {
+      followers.add(addFollower());
+    }
+    var memory = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+    long initialBytes = memory.usedDirectMemory();
+    String body =
+        new Random(1)
+            .ints(CoalescedRead.MAX_SHARED_BYTES, 'a', 'z')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+    FutureTask<String> leaderBody = runInBackground(leader::readMessageBody);
+    server.writeOk(body);
+    waitUntil(() -> readMetric(proxy, "coalesced_total") == followers.size());
+
+    assertThat(memory.usedDirectMemory() - initialBytes)
+        .isLessThan((long) followers.size() * body.length() / 3);
+    assertThat(leaderBody.get()).isEqualTo(body);
+    for (RawConnection follower : followers) {
+      assertThat(follower.readMessageBody()).isEqualTo(body);
+    }
   }
 
   @Test

@@ -64,6 +64,7 @@ final class ProxyFixture implements AfterEachCallback {
     Duration timeout = Duration.ofSeconds(30);
     Duration idleTimeout = ProxySettings.DEFAULT_IDLE_TIMEOUT;
     ProxySettings.Clients clients = ProxySettings.Clients.DEFAULT;
+    @Nullable InetSocketAddress metricsAddress;
     int eventLoopCount = 1;
   }
 
@@ -187,7 +188,7 @@ final class ProxyFixture implements AfterEachCallback {
                 options.trustsForwardedHeaders
                     ? ProxySettings.ForwardingHeaders.EXTEND
                     : ProxySettings.ForwardingHeaders.REPLACE,
-                /* metricsAddress= */ null,
+                options.metricsAddress,
                 options.eventLoopCount)));
   }
 

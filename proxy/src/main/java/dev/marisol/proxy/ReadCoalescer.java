@@ -1,0 +1,171 @@
+package dev.marisol.proxy;
+
+import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.fairness.ClientIdentity;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the request in progress that a {@link CoalescedRead} may wait for. Thread-safe.
+ *
+ * <p>Reads are identical if their method, target and all their headers are, apart from the
+ * {@linkplain #isPerRequestHeader per-request} ones. So no list of credential headers has to be
+ * complete. The client's address counts too, unless the route's responses are public.
+ */
+final class ReadCoalescer {
+  private static final String FORWARDED_FOR =
+      RequestRewriter.FORWARDED_FOR.toString().toLowerCase(Locale.ROOT);
+
+  /** Not {@code baggage} or its equivalents, in which applications pass a user's identity. */
+  private static final Pattern PER_REQUEST_HEADER =
+      Pattern.compile(
+          String.join(
+              "|",
+              FORWARDED_FOR,
+              ContextHeaders.TIMEOUT_HEADER,
+              ContextHeaders.RETRY_HEADER,
+              "(x-)?(request|correlation)-id",
+              "(elastic-apm-)?traceparent|tracestate",
+              "b3|x-b3-[a-z]+",
+              "uber-trace-id|ot-tracer-[a-z]+|x-ot-span-context|grpc-trace-bin",
+              "x-amzn-trace-id|x-cloud-trace-context|cf-ray",
+              "x-datadog-(trace-id|parent-id|sampling-priority|origin|tags)",
+              "sentry-trace|newrelic|sw8|x-dynatrace|x-instana-[tsl]"),
+          Pattern.CASE_INSENSITIVE);
+
+  /** Clients that share an entry only make each other's reads coalesce less. */
+  private static final int WRITE_ENTRY_COUNT = 1 << 16;
+
+  /** What identical reads have in common. */
+  private record Key(HttpMethod method, String target, List<String> headerLines) {}
+
+  /** The request of one leader, and the followers that wait for its response. */
+  final class SharedRequest {
+    final CoalescedRead leader;
+    private final Key key;
+    private final long startNanos = getElapsedNanos();
+    private final Set<CoalescedRead> followers = new HashSet<>();
+    private boolean isClosed;
+
+    private SharedRequest(Key key, CoalescedRead leader) {
+      this.key = key;
+      this.leader = leader;
+    }
+
+    private synchronized boolean tryAddFollower(CoalescedRead follower) {
+      return !isClosed && followers.add(follower);
+    }
+
+    synchronized void removeFollower(CoalescedRead follower) {
+      followers.remove(follower);
+    }
+
+    /** Lets no further read join, and returns the followers. */
+    List<CoalescedRead> close() {
+      requests.remove(key, this);
+      synchronized (this) {
+        isClosed = true;
+        return List.copyOf(followers);
+      }
+    }
+
+    /** Closes it and returns true, unless it has a follower. */
+    boolean closeIfUnused() {
+      synchronized (this) {
+        if (!followers.isEmpty()) {
+          return false;
+        }
+        isClosed = true;
+      }
+      requests.remove(key, this);
+      return true;
+    }
+  }
+
+  private final ClientIdentity identity;
+  private final long originNanos = NanoClock.SYSTEM.nanoTime();
+  private final Map<Key, SharedRequest> requests = new ConcurrentHashMap<>();
+
+  /** Whether the last shareable answer of each route was public. */
+  private final Map<RouteMetrics, Boolean> isPublicByRoute = new ConcurrentHashMap<>();
+
+  /** When each client's last write was answered, by a hash of its id. Empty if no route shares. */
+  private final AtomicLongArray writeNanos;
+
+  ReadCoalescer(ProxySettings settings) {
+    identity = settings.clients().identity();
+    writeNanos =
+        new AtomicLongArray(settings.routes().coalesced().isEmpty() ? 0 : WRITE_ENTRY_COUNT);
+  }
+
+  /** Returns whether the header {@code name} differs between reads that have the same answer. */
+  static boolean isPerRequestHeader(String name) {
+    return PER_REQUEST_HEADER.matcher(name).matches();
+  }
+
+  /**
+   * Makes {@code read} a follower of an identical request that started after its client's last
+   * write, or else the leader of a new one. Returns that request.
+   */
+  SharedRequest joinRequest(CoalescedRead read, HttpRequest head, RouteMetrics route) {
+    long minStartNanos = writeNanos.get(findWriteIndex(head));
+    return requests.compute(
+        createKey(head, /* includesAddress= */ !isPublicByRoute.getOrDefault(route, true)),
+        (key, current) ->
+            current != null && current.startNanos > minStartNanos && current.tryAddFollower(read)
+                ? current
+                : new SharedRequest(key, read));
+  }
+
+  private static Key createKey(HttpRequest head, boolean includesAddress) {
+    List<String> lines = new ArrayList<>();
+    for (Map.Entry<String, String> header : head.headers()) {
+      String name = header.getKey().toLowerCase(Locale.ROOT);
+      if (!isPerRequestHeader(name) || (includesAddress && name.equals(FORWARDED_FOR))) {
+        lines.add(name + ":" + header.getValue());
+      }
+    }
+    return new Key(head.method(), head.uri(), lines);
+  }
+
+  /**
+   * Records the head of a shareable response, and returns whether any address may get it. A server
+   * error seldom has caching headers, so it is as public as its route's last answer.
+   */
+  boolean recordResponse(RouteMetrics route, HttpResponse head) {
+    boolean isPublic = SharedResponse.isMarkedPublic(head);
+    if (head.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
+      return isPublic || isPublicByRoute.getOrDefault(route, false);
+    }
+    isPublicByRoute.put(route, isPublic);
+    return isPublic;
+  }
+
+  /** Must be called before the client of {@code request} can get the upstream's response. */
+  void recordWrite(ClientRequest request) {
+    if (writeNanos.length() > 0 && !request.isRead()) {
+      writeNanos.accumulateAndGet(findWriteIndex(request.head()), getElapsedNanos(), Math::max);
+    }
+  }
+
+  private int findWriteIndex(HttpRequest head) {
+    long clientId = new ClientHeaders(head.headers()).readClientId(identity);
+    return Math.floorMod(Long.hashCode(clientId), WRITE_ENTRY_COUNT);
+  }
+
+  private long getElapsedNanos() {
+    return NanoClock.SYSTEM.nanoTime() - originNanos;
+  }
+}
