@@ -199,7 +199,7 @@ class CoalescingTest {
   void leaderWithoutFollowersEndsItsRequestWhenItsClientLeaves() throws Exception {
     leader.close();
 
-    assertThat(server.isInputClosed()).isTrue();
+    assertThat(server.readUntilClosed()).isEmpty();
   }
 
   /** The followers get the body at the same moment, and read it only afterwards. */
