@@ -4,7 +4,7 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.RequiredMarks;
 
 /**
  * A line from the runner to a node. Each sets absolute state and is idempotent. The node answers
@@ -35,6 +35,8 @@ public sealed interface NodeCommand {
     void restoreLifetimes(long leadNanos);
 
     void verifyFiles();
+
+    void requireMarks(RequiredMarks marks);
   }
 
   /** Replaces the node's conditions. */
@@ -107,13 +109,14 @@ public sealed interface NodeCommand {
   }
 
   /**
-   * Makes a replica refuse to lead without the bookings of {@code mark}, and keep its {@link
-   * ReplicaMarkFile} at {@code markPath}. It has an effect only among the commands of the launch,
-   * which the node reads as it starts the replica.
+   * Makes a replica refuse to lead without the bookings of {@code marks}, and keep its {@link
+   * ReplicaMarkFile} at {@code markPath}. The first must be among the commands of the launch.
    */
-  record RequireMark(HighWaterMark mark, String markPath) implements NodeCommand {
+  record RequireMarks(RequiredMarks marks, String markPath) implements NodeCommand {
     @Override
-    public void applyTo(Handler handler) {}
+    public void applyTo(Handler handler) {
+      handler.requireMarks(marks);
+    }
   }
 
   /** Undoes the ageing of the node's entries since {@link PreloadCache}. */

@@ -14,6 +14,7 @@ import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.StoreService;
+import dev.marisol.services.store.ledger.RequiredMarks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -179,6 +180,11 @@ final class NodeProcess implements NodeCommand.Handler {
     }
   }
 
+  @Override
+  public void requireMarks(RequiredMarks marks) {
+    loop.runAndWait(() -> node.findStore().orElseThrow().setRequiredMarks(marks));
+  }
+
   /** A replica gets its mark in the same task, since it could lead by the next one. */
   private RunningNode startLoop(int loopIndex) {
     RunningNode started = loops.startLoop(loopIndex);
@@ -186,11 +192,11 @@ final class NodeProcess implements NodeCommand.Handler {
       started.listen(loops.addLoadReports(started));
     }
     for (NodeCommand command : launch.initialCommands()) {
-      if (command instanceof NodeCommand.RequireMark requirement) {
+      if (command instanceof NodeCommand.RequireMarks requirement) {
         ReplicaMarkFile file =
             new ReplicaMarkFile(
                 Path.of(requirement.markPath()), topology.getShard(launch.nodeIndex()));
-        started.findStore().orElseThrow().setRequiredMark(requirement.mark(), file::writeMark);
+        started.findStore().orElseThrow().startMarkGuard(requirement.marks(), file::writeMark);
       }
     }
     return started;

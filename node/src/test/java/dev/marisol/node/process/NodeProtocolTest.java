@@ -10,6 +10,7 @@ import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.RequiredMarks;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
@@ -32,7 +33,9 @@ class NodeProtocolTest {
             new NodeCommand.SetMembership(ChainMembership.createInitial(settings.topology())),
             new NodeCommand.SetAddress(3, 2, new NodeAddress("b", 4, 5, 6)),
             new NodeCommand.VerifyFiles(),
-            new NodeCommand.RequireMark(new HighWaterMark(3, 4, -5), "marks/store-0-0.0"),
+            new NodeCommand.RequireMarks(
+                new RequiredMarks(new HighWaterMark(3, 4, -5), List.of(HighWaterMark.NONE)),
+                "marks/store-0-0.0"),
             new NodeCommand.RestoreLifetimes(5),
             new NodeCommand.PreloadCache(
                 new WarmState(

@@ -80,7 +80,7 @@ public final class FileStorage implements Storage, Closeable {
    * @throws IOException if another process holds the directory
    */
   public static FileStorage open(Path directory) throws IOException {
-    createDirectoryDurably(directory.toAbsolutePath());
+    DurableFiles.createDirectories(directory);
     FileStorage storage = new FileStorage(directory);
     Files.deleteIfExists(directory.resolve(TEMPORARY_FILE));
     return storage;
@@ -185,7 +185,7 @@ public final class FileStorage implements Storage, Closeable {
       throw failure;
     }
     recordState(name);
-    syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   /** Adds {@code latencyNanos} to each later sync and replacement. Thread-safe. */
@@ -222,7 +222,7 @@ public final class FileStorage implements Storage, Closeable {
         recordState(name);
       }
       appendChannels.put(name, channel);
-      syncDirectory(directory);
+      DurableFiles.syncPath(directory);
     }
     return channel;
   }
@@ -315,20 +315,5 @@ public final class FileStorage implements Storage, Closeable {
       throw new IllegalArgumentException("name must match " + FILE_NAME + ", got " + name);
     }
     return directory.resolve(name);
-  }
-
-  private static void createDirectoryDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectoryDurably(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
   }
 }

@@ -40,6 +40,7 @@ import dev.marisol.services.store.leadership.ReplicationLatency;
 import dev.marisol.services.store.leadership.TransferBackoff;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.RequiredMarks;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
@@ -153,7 +154,9 @@ public final class StoreService implements Service {
             identity.getMajority(),
             queryLoop,
             () -> replica.findSyncNanos().orElse(Long.MAX_VALUE));
-    this.markGuard = new MarkGuard(queryLoop, replicationLoop, otherReplicas, replica::isRecovered);
+    this.markGuard =
+        new MarkGuard(
+            queryLoop, replicationLoop, otherReplicas, replica::isRecovered, this::applyStatus);
     this.termConfirmation = new TermConfirmation(replica, otherReplicas, identity.getMajority());
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
@@ -180,15 +183,20 @@ public final class StoreService implements Service {
   }
 
   /**
-   * Makes this replica refuse to lead unless it has the bookings of {@code mark}. Call it once, in
+   * Makes this replica refuse to lead unless it has the bookings of {@code marks}. Call it once, in
    * the task of the query loop that starts the service.
    *
    * @param markWriter gets each later mark on the replication loop, before its last bookings are
    *     acknowledged
    */
-  public void setRequiredMark(HighWaterMark mark, Consumer<HighWaterMark> markWriter) {
-    markGuard.setRequiredMark(mark);
+  public void startMarkGuard(RequiredMarks marks, Consumer<HighWaterMark> markWriter) {
+    markGuard.start(marks);
     replica.setLedgerListener(directory -> markGuard.writeMark(directory, markWriter));
+  }
+
+  /** Replaces the marks of {@link #startMarkGuard}. */
+  public void setRequiredMarks(RequiredMarks marks) {
+    markGuard.setRequiredMarks(marks);
   }
 
   public void setControls(StoreControls controls) {
@@ -345,8 +353,7 @@ public final class StoreService implements Service {
   /** Called on the replication loop, which owns the log. */
   private void forwardStatus(ReplicaStatus status) {
     long shardId = getDirectory().readShardId();
-    queryLoop.execute(
-        () -> applyStatus(markGuard.filterStatus(status, shardId, getDirectory().getLedger())));
+    queryLoop.execute(() -> markGuard.setStatus(status, shardId, getDirectory().getLedger()));
   }
 
   private void applyStatus(ReplicaStatus status) {

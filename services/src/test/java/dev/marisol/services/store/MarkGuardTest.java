@@ -84,6 +84,30 @@ class MarkGuardTest {
         .doesNotContain(DirectoryConflict.OTHER_MARK);
   }
 
+  /** The forked mark has fewer bookings than the shard, so only its hash shows the difference. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void runningLeaderServesOnlyWhileItIncludesEverySharedMark(int replicaCount) {
+    SimulatedShard shard = restartWithMarks(replicaCount, replica -> HighWaterMark.NONE);
+    int leader = shard.waitForLeader();
+    shard.runForMillis(100);
+    HighWaterMark ownMark = shard.getWrittenMark(leader);
+    long term = shard.getTerm(leader);
+
+    shard.shareMarks(List.of(ownMark, new HighWaterMark(ownMark.shardId(), 1, 7)));
+    shard.runForMillis(1);
+    assertThat(shard.findLeader()).isNegative();
+    shard.runForMillis(3000);
+    assertThat(shard.findLeader()).isNegative();
+    assertThat(listConflicts(shard)).containsOnlyOnce(DirectoryConflict.CONTRADICTS_MARK);
+
+    shard.shareMarks(List.of(ownMark));
+    shard.runForMillis(1);
+    shard.bookSeats(leader, BOOKING_COUNT, BOOKING_COUNT + 1);
+    assertThat(shard.getTerm(leader)).isEqualTo(term);
+    assertThat(listConflicts(shard)).containsOnly(DirectoryConflict.NONE);
+  }
+
   private static SimulatedShard restartWithMarks(
       int replicaCount, IntFunction<HighWaterMark> markOfReplica) {
     SimulatedShard shard = new SimulatedShard(1, replicaCount);

@@ -27,6 +27,7 @@ import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.RequiredMarks;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaPhase;
@@ -71,6 +72,7 @@ final class SimulatedShard {
   private final List<Redirects> redirects = new ArrayList<>();
   private final Map<Integer, HighWaterMark> requiredMarks = new TreeMap<>();
   private final Map<Integer, HighWaterMark> writtenMarks = new TreeMap<>();
+  private List<HighWaterMark> sharedMarks = List.of();
   private Runnable eventCheck = () -> {};
   private BooleanSupplier isToldGenerations = () -> false;
   private boolean hasControls;
@@ -259,6 +261,17 @@ final class SimulatedShard {
   }
 
   /** Returns the last mark that a process with a required one has written. */
+  /** Holds every replica to {@code marks} from now on. Each must have a required mark. */
+  void shareMarks(List<HighWaterMark> marks) {
+    sharedMarks = marks;
+    requiredMarks.forEach(
+        (replica, own) -> {
+          Machine machine = getMember(replica);
+          machine.queryLoop.execute(
+              () -> machine.service.setRequiredMarks(new RequiredMarks(own, marks)));
+        });
+  }
+
   HighWaterMark getWrittenMark(int replica) {
     return writtenMarks.getOrDefault(replica, HighWaterMark.NONE);
   }
@@ -595,8 +608,9 @@ final class SimulatedShard {
       new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
       process.loop().execute(service::start);
       if (requiredMarks.containsKey(replica)) {
-        service.setRequiredMark(
-            requiredMarks.get(replica), mark -> writtenMarks.put(replica, mark));
+        service.startMarkGuard(
+            new RequiredMarks(requiredMarks.get(replica), sharedMarks),
+            mark -> writtenMarks.put(replica, mark));
       }
       queryLoop = process.loop();
     }

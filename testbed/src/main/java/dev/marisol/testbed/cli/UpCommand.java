@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -105,14 +104,15 @@ final class UpCommand implements Callable<Integer> {
     return ExitStatus.EXPECTED;
   }
 
-  /** A backup brings its own scenario, unless the command line selects or changes one. */
+  /**
+   * A backup brings its own scenario, to which the overrides apply, unless the command names
+   * another.
+   */
   private ScenarioDocument loadDocument() throws IOException {
     ParseResult arguments = spec.commandLine().getParseResult();
     Optional<Path> directory = output.findDirectory();
     Optional<Path> backupScenario =
-        directory.isEmpty()
-                || arguments.hasMatchedPositional(0)
-                || Stream.of("--set", "--scale").anyMatch(arguments::hasMatchedOption)
+        directory.isEmpty() || arguments.hasMatchedPositional(0)
             ? Optional.empty()
             : new BackupDirectory(directory.get()).findScenarioFile();
     return backupScenario

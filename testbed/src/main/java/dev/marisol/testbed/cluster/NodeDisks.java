@@ -1,11 +1,18 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.runtime.file.DurableFiles;
+import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.Generations;
+import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.run.PinnedDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +24,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
 
@@ -61,26 +67,87 @@ public final class NodeDisks implements Closeable {
   }
 
   /**
-   * Gives the directory of {@code generation}, if there is one, the name of its stopped replica.
+   * Returns the highest generations that the logs of {@code nodeNames}, the replicas of one shard,
+   * show to be committed. It includes the directories whose names end in a generation.
    */
-  void renameGeneration(String nodeName, int generation) throws IOException {
-    Path directory = getGenerationDirectory(nodeName, generation);
-    if (Files.exists(directory)) {
-      retireDirectory(getDataDirectory(nodeName), nodeName, generation);
-      Files.move(directory, getDataDirectory(nodeName));
+  Generations readGenerations(List<String> nodeNames) throws IOException {
+    Generations generations = Generations.ORIGINAL;
+    if (Files.isDirectory(rootDirectory)) {
+      String regex = "(%s)(\\.[0-9]+)?".formatted(String.join("|", nodeNames));
+      try (DirectoryStream<Path> directories =
+          Files.newDirectoryStream(
+              rootDirectory, entry -> entry.getFileName().toString().matches(regex))) {
+        for (Path directory : directories) {
+          generations = generations.mergeWith(readGenerations(directory.resolve("raft.log")));
+        }
+      }
+    }
+    return generations;
+  }
+
+  /** An unreadable log shows none. Its replica reports that when it starts. */
+  private static Generations readGenerations(Path log) {
+    try {
+      return RaftLogFile.parseGenerations(Files.readAllBytes(log));
+    } catch (IOException | DataDirectoryException unreadable) {
+      return Generations.ORIGINAL;
     }
   }
 
   /**
+   * Gives the directory of {@code generation}, if there is one, the name of its stopped replica.
+   */
+  void renameGeneration(String nodeName, int generation) throws IOException {
+    Path directory = getGenerationDirectory(nodeName, generation);
+    if (!Files.exists(directory)) {
+      return;
+    }
+    Path target = getDataDirectory(nodeName);
+    retireDirectory(target, nodeName, generation);
+    if (!Files.exists(target)) {
+      DurableFiles.renamePath(directory, target);
+      return;
+    }
+    // The target is a mount point. After a crash the copy starts anew, since the rename comes last.
+    for (Path file : listFiles(directory)) {
+      DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+    }
+    DurableFiles.syncPath(target);
+    retireDirectory(directory, nodeName, generation);
+  }
+
+  /**
    * Renames {@code directory}, if it exists, as that of a replica that {@code successorGeneration}
-   * has replaced. It is kept, since it may be a foreign one that the operator still needs.
+   * has replaced. It is kept, since it may be a foreign one that the operator still needs. A mount
+   * point cannot be renamed, so its files move to a subdirectory of that name.
    */
   static void retireDirectory(Path directory, String nodeName, int successorGeneration)
       throws IOException {
-    Path target = directory.resolveSibling(nodeName + ".replaced-by-" + successorGeneration);
-    if (Files.exists(directory) && !Files.exists(target)) {
-      Files.move(directory, target);
+    if (!Files.isDirectory(directory)) {
+      return;
     }
+    String name = nodeName + ".replaced-by-" + successorGeneration;
+    try {
+      DurableFiles.renamePath(directory, findUnusedPath(directory.resolveSibling(name)));
+    } catch (FileSystemException mountPoint) {
+      Path target = findUnusedPath(directory.resolve(name));
+      for (Path file : listFiles(directory)) {
+        DurableFiles.createDirectories(target);
+        DurableFiles.renamePath(file, target.resolve(file.getFileName()));
+      }
+      DurableFiles.syncPath(directory);
+    }
+  }
+
+  /**
+   * Returns {@code path}, or if that exists, the first free one with a suffix such as {@code -2}.
+   */
+  private static Path findUnusedPath(Path path) {
+    Path candidate = path;
+    for (int number = 2; Files.exists(candidate, LinkOption.NOFOLLOW_LINKS); number++) {
+      candidate = path.resolveSibling(path.getFileName() + "-" + number);
+    }
+    return candidate;
   }
 
   /** Records which directory a replica that has just started holds. */
@@ -133,7 +200,7 @@ public final class NodeDisks implements Closeable {
       return;
     }
     Path directory = getDataDirectory(nodeName);
-    FileUtils.forceMkdir(directory.toFile());
+    DurableFiles.createDirectories(directory);
     for (Path file : listFiles(directory)) {
       Files.delete(file);
     }

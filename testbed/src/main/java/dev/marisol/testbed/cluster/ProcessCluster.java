@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
 public final class ProcessCluster implements ClusterControl, Closeable {
+  private record SentMarks(
+      ChildProcess process, NodeCommand command, CompletableFuture<Void> confirmation) {}
+
   private final int coreCount = CoreSet.countUsableCores();
   private final ProcessGroup group;
 
@@ -65,6 +68,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final StartLimiter restarts;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
   private final Map<Integer, CpuLimiter> limitersByNode = new HashMap<>();
+  private final Map<Integer, SentMarks> sentMarksByNode = new HashMap<>();
   private final Map<Integer, String> failuresByNode = new TreeMap<>();
 
   /** The replicas that have verified their files, and have yet to confirm that command. */
@@ -144,6 +148,34 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   /** Holds each replica that starts from now on to the marks of {@code recorder}. Thread-safe. */
   public void setMarkRecorder(MarkRecorder recorder) {
     markRecorder = recorder;
+  }
+
+  /**
+   * Sends each replica its present marks, if they have changed. One that has yet to confirm the
+   * last ones gets the next when it does, so that a paused replica has no backlog of them.
+   */
+  public void sendMarks() {
+    MarkRecorder recorder = markRecorder;
+    if (recorder == null) {
+      return;
+    }
+    processesByNode.forEach(
+        (node, process) -> {
+          if (topology.getTier(node) != Tier.STORE || !hasProcess(node)) {
+            return;
+          }
+          SentMarks sent = sentMarksByNode.get(node);
+          NodeCommand command =
+              createMarkCommand(recorder, node, layout.generationsByNode().get(node));
+          if (sent == null
+              || !sent.process().equals(process)
+              || (sent.confirmation().isDone() && !sent.command().equals(command))) {
+            CompletableFuture<Void> confirmation =
+                Futures.call(onConfirmed -> sendCommand(node, command, onConfirmed));
+            sentMarksByNode.put(node, new SentMarks(process, command, confirmation));
+            var unused = confirmation.thenRunAsync(this::sendMarks, group.getLoop()::execute);
+          }
+        });
   }
 
   public List<Integer> listLocalNodes() {
@@ -489,6 +521,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     processesByNode.values().forEach(process -> sendToProcess(process, move));
     if (learner != null) {
       addProcess(node, learner);
+
       disks.recordLockFile(topology.getNodeName(node));
       sendToProcess(learner, new NodeCommand.SetControls(settings));
     }
@@ -571,6 +604,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
           onReady.run();
         });
     readEvents(node, process, sample -> {}, () -> {});
+    // The running replicas must have the latest marks before this one completes a majority.
+    sendMarks();
   }
 
   private ChildProcess startProcess(int node) throws IOException {
@@ -608,12 +643,17 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     commands.add(new NodeCommand.SetMembership(router.getMembership()));
     commands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
     if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
-      commands.add(
-          new NodeCommand.RequireMark(
-              markRecorder.readMark(topology.getShard(node)),
-              markRecorder.getMarkPath(topology.getNodeName(node), generation).toString()));
+      // A replica that was just killed may have raised the mark.
+      markRecorder.collectMarks();
+      commands.add(createMarkCommand(markRecorder, node, generation));
     }
     return commands;
+  }
+
+  private NodeCommand createMarkCommand(MarkRecorder recorder, int node, int generation) {
+    return new NodeCommand.RequireMarks(
+        recorder.getRequiredMarks(topology.getShard(node)),
+        recorder.getMarkPath(topology.getNodeName(node), generation).toString());
   }
 
   private List<Integer> listAdmittedGenerations(int node) {

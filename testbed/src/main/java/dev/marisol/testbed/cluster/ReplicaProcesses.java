@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out repairs on the real processes of this host. Confined to the group's event loop.
@@ -26,6 +28,8 @@ import java.util.function.Consumer;
  * next start.
  */
 final class ReplicaProcesses implements ReplicaControl {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcesses.class);
+
   private record Learner(int generation, NodeAddress address, ChildProcess process) {}
 
   private final ProcessGroup group;
@@ -35,7 +39,7 @@ final class ReplicaProcesses implements ReplicaControl {
   private final PortLease ports;
   private final NodeDisks disks;
   private final Map<Integer, Learner> learnersByNode = new HashMap<>();
-  private CompletableFuture<Void> lastSave = Futures.getCompleted();
+  private CompletableFuture<Void> lastFileTask = Futures.getCompleted();
 
   ReplicaProcesses(
       ProcessGroup group, ProcessCluster cluster, RestoredRepairs repairs, PortLease ports) {
@@ -76,7 +80,7 @@ final class ReplicaProcesses implements ReplicaControl {
   public void moveReplica(int node, int generation) {
     Learner learner = learnersByNode.get(node);
     boolean hasLearner = learner != null && learner.generation() == generation;
-    boolean wasLocal = layout.isLocal(node);
+
     Path previousDirectory = disks.getDataDirectory(getName(node));
     NodeAddress address =
         hasLearner ? requireNonNull(learner).address() : repairs.findAddress(node, generation);
@@ -89,7 +93,7 @@ final class ReplicaProcesses implements ReplicaControl {
       disks.setDataDirectory(getName(node), getLearnerDirectory(node, generation));
     }
     // A generation of this host without a learner takes over the directory, as an old disk.
-    boolean retiresDirectory = wasLocal && (hasLearner || !layout.isLocal(node));
+    boolean retiresDirectory = layout.hostCount() == 1 && hasLearner;
     cluster.replaceProcess(
         node,
         hasLearner ? requireNonNull(learner).process() : null,
@@ -102,21 +106,39 @@ final class ReplicaProcesses implements ReplicaControl {
   }
 
   @Override
+  public void retireDirectory(int node, int generation) {
+    Path directory = disks.getDataDirectory(getName(node));
+    var unused =
+        submitFileTask(
+            () -> NodeDisks.retireDirectory(directory, getName(node), generation),
+            failure -> LOGGER.warn("cannot set aside {}: {}", directory, failure.toString()));
+  }
+
+  @Override
   public void saveRepairs(RepairReport report, Consumer<Boolean> onDone) {
     AtomicBoolean isSaved = new AtomicBoolean(true);
-    ProcessGroup.BlockingTask save =
+    var unused =
+        submitFileTask(
+                () ->
+                    RepairFile.writeState(
+                        group.getDirectory().getPath(), repairs.getSettings(), report),
+                failure -> isSaved.set(false))
+            .thenRun(() -> group.getLoop().execute(() -> onDone.accept(isSaved.get())));
+  }
+
+  /** Runs {@code task} after all earlier ones. */
+  private CompletableFuture<Void> submitFileTask(
+      ProcessGroup.BlockingTask task, Consumer<IOException> onError) {
+    ProcessGroup.BlockingTask checkedTask =
         () -> {
           group.getDirectory().requireAtPath();
-          RepairFile.writeState(group.getDirectory().getPath(), repairs.getSettings(), report);
+          task.run();
         };
-    lastSave =
-        lastSave
-            .thenCompose(
-                previous ->
-                    Futures.call(
-                        onEnded ->
-                            cluster.runFileTask(save, failure -> isSaved.set(false), onEnded)))
-            .thenRun(() -> group.getLoop().execute(() -> onDone.accept(isSaved.get())));
+    lastFileTask =
+        lastFileTask.thenCompose(
+            previous ->
+                Futures.call(onEnded -> cluster.runFileTask(checkedTask, onError, onEnded)));
+    return lastFileTask;
   }
 
   private Path getLearnerDirectory(int node, int generation) {

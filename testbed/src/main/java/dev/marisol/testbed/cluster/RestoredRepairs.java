@@ -3,16 +3,21 @@ package dev.marisol.testbed.cluster;
 import dev.marisol.node.process.NodeAddress;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.repair.RepairFile;
 import dev.marisol.testbed.repair.RepairReport;
 import dev.marisol.testbed.repair.RepairSettings;
+import dev.marisol.testbed.repair.ReplicaLocations;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The repairs that this host knew of when it last ran in its directory, and their hosts. */
@@ -46,8 +51,11 @@ public final class RestoredRepairs {
             ? RepairSettings.createLocal(topology, delay)
             : hosts.createRepairSettings(topology, delay);
     RepairReport saved = RepairFile.readState(directory, settings);
-    RestoredRepairs repairs = new RestoredRepairs(settings, saved, layout, hosts);
     NodeDisks disks = new NodeDisks(directory);
+    if (settings.countHosts() == 1) {
+      saved = addLoggedGenerations(saved, topology, disks);
+    }
+    RestoredRepairs repairs = new RestoredRepairs(settings, saved, layout, hosts);
     for (Map.Entry<Integer, Integer> entry : saved.locations().generationsByNode().entrySet()) {
       int node = entry.getKey();
       int generation = entry.getValue();
@@ -55,11 +63,33 @@ public final class RestoredRepairs {
       layout.moveNode(node, generation, repairs.findAddress(node, generation));
       if (layout.hostCount() == 1) {
         disks.renameGeneration(name, generation);
-      } else if (!layout.isLocal(node) && !saved.learnerGenerationsByNode().containsKey(node)) {
-        NodeDisks.retireDirectory(disks.getDataDirectory(name), name, generation);
       }
     }
     return repairs;
+  }
+
+  /**
+   * One machine has every log, so it needs no {@code repairs.json}, which a copy of {@code data/}
+   * lacks and a crash can leave behind the logs.
+   */
+  private static RepairReport addLoggedGenerations(
+      RepairReport saved, Topology topology, NodeDisks disks) throws IOException {
+    ReplicaLocations locations = saved.locations();
+    Map<Integer, Integer> learners = new TreeMap<>(saved.learnerGenerationsByNode());
+    for (int shard = 0; shard < topology.storeShards(); shard++) {
+      List<Integer> nodes = Target.parse("store-" + shard, topology).nodeIndexes();
+      Generations logged =
+          disks.readGenerations(nodes.stream().map(topology::getNodeName).toList());
+      for (int node : nodes) {
+        int generation = logged.getGeneration(topology.getReplica(node));
+        if (ReplicaLocations.isRebuiltOnKnownHost(generation, 1)) {
+          locations = locations.withGeneration(node, generation);
+          learners.computeIfPresent(
+              node, (unused, learner) -> learner > generation ? learner : null);
+        }
+      }
+    }
+    return new RepairReport(locations, false, learners, List.of());
   }
 
   /** Returns the coordinator of the further repairs of {@code cluster}. */

@@ -67,6 +67,9 @@ public final class RepairCoordinator {
   /** By shard, since when this host has heard from a leader of it without a gap. */
   private final Map<Integer, Long> reachableSinceNanos = new TreeMap<>();
 
+  /** The replicas on other hosts of which this host may still have a directory. */
+  private final Set<Integer> unretiredNodes = new TreeSet<>();
+
   private RepairSettings settings;
   private ReplicaLocations locations;
   private volatile RepairReport ownReport;
@@ -87,6 +90,9 @@ public final class RepairCoordinator {
     locations = saved.locations();
     learnerGenerationsByNode = new TreeMap<>(saved.learnerGenerationsByNode());
     ownReport = saved;
+    IntStream.range(0, settings.countHosts())
+        .filter(host -> host != settings.localHost())
+        .forEach(host -> unretiredNodes.addAll(listReplicas(host)));
   }
 
   /** Adopts settings that differ only by further hosts. */
@@ -128,6 +134,7 @@ public final class RepairCoordinator {
     }
     recordReport(host, report);
     adoptLocations(locations.mergeWith(report.locations()));
+    report.silences().forEach(this::retireDirectories);
   }
 
   /**
@@ -185,6 +192,10 @@ public final class RepairCoordinator {
   private void planRepairs(Duration delay) {
     loop.schedule(POLL_INTERVAL_NANOS, () -> planRepairs(delay));
     publishReport();
+    for (MemberSilence silence : ownReport.silences()) {
+      adoptCommittedGeneration(silence);
+      retireDirectories(silence);
+    }
     RepairPlanner planner = new RepairPlanner(settings, locations);
     Map<Integer, MemberSilence> silencesByShard = new TreeMap<>();
     Set<Integer> learnerNodes = new TreeSet<>();
@@ -252,6 +263,35 @@ public final class RepairCoordinator {
     move.ifPresent(planned -> planner.addLearner(planned.host()));
     if (isDue && move.isPresent() && move.get().host() == settings.localHost()) {
       startLearner(move.get().node(), silence);
+    }
+  }
+
+  /** The host of a new generation may be lost before it can report its admission. */
+  private void adoptCommittedGeneration(MemberSilence silence) {
+    if (silence.generation() > locations.getGeneration(silence.node())
+        && ReplicaLocations.isRebuiltOnKnownHost(silence.generation(), settings.countHosts())) {
+      adoptLocations(locations.withGeneration(silence.node(), silence.generation()));
+    }
+  }
+
+  /**
+   * Sets aside the directories of a shard's moved replicas once its leader hears from every member.
+   * Until a successor has caught up, such a directory may be the only one with some bookings.
+   */
+  private void retireDirectories(MemberSilence silence) {
+    int shard = topology.getShard(silence.node());
+    for (int node : List.copyOf(unretiredNodes)) {
+      int generation = locations.getGeneration(node);
+      if (topology.getShard(node) == shard
+          && isHealthy(silence)
+          && !learnerGenerationsByNode.containsKey(node)
+          && samples
+              .findRecentSample(node)
+              .filter(sample -> sample.getValue(Metric.STORE_RECOVERING) != 0)
+              .isEmpty()) {
+        unretiredNodes.remove(node);
+        cluster.retireDirectory(node, generation);
+      }
     }
   }
 
@@ -334,6 +374,11 @@ public final class RepairCoordinator {
       }
       if (learnerGeneration <= generation) {
         removeLearner(node);
+      }
+      if (ReplicaLocations.getHost(generation) == settings.localHost()) {
+        unretiredNodes.remove(node);
+      } else {
+        unretiredNodes.add(node);
       }
       cluster.moveReplica(node, generation);
       listeners.forEach(listener -> listener.onReplicaMoved(node, generation));

@@ -7,6 +7,8 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.Generations;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.Validate;
 
@@ -44,6 +46,29 @@ public record RepairReport(
     learnerGenerationsByNode = Map.copyOf(learnerGenerationsByNode);
     learnerGenerationsByNode.values().forEach(ReplicaLocations::requireRebuilt);
     silences = List.copyOf(silences);
+  }
+
+  public RepairReport withLocations(ReplicaLocations newLocations) {
+    return new RepairReport(newLocations, hasRoom, learnerGenerationsByNode, silences);
+  }
+
+  /**
+   * Returns this state with the retired hosts of {@code other}. Each node that {@code isReplaced}
+   * accepts gets its generation from there, and loses its learner.
+   */
+  public RepairReport replaceNodes(Predicate<Integer> isReplaced, RepairReport other) {
+    Map<Integer, Integer> generations = new TreeMap<>(other.locations.generationsByNode());
+    generations.keySet().removeIf(isReplaced.negate());
+    locations.generationsByNode().keySet().stream()
+        .filter(isReplaced.negate())
+        .forEach(node -> generations.put(node, locations.getGeneration(node)));
+    Map<Integer, Integer> learners = new TreeMap<>(learnerGenerationsByNode);
+    learners.keySet().removeIf(isReplaced);
+    return new RepairReport(
+        new ReplicaLocations(generations, other.locations.retirementCountsByHost()),
+        false,
+        learners,
+        List.of());
   }
 
   /**

@@ -27,6 +27,12 @@ public interface ReplicaControl {
   void moveReplica(int node, int generation);
 
   /**
+   * Sets aside this host's directory of {@code node}, if it has one, since {@code generation} holds
+   * the shard's bookings on another host. It precedes every later {@link #saveRepairs}.
+   */
+  default void retireDirectory(int node, int generation) {}
+
+  /**
    * Makes the locations and learners of {@code report} durable, in the order of the calls.
    *
    * @param onDone receives whether that succeeded

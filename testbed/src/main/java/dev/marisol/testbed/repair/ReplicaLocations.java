@@ -54,6 +54,11 @@ public record ReplicaLocations(
         : generation;
   }
 
+  /** Returns whether a repair among {@code hostCount} hosts can have built {@code generation}. */
+  public static boolean isRebuiltOnKnownHost(int generation, int hostCount) {
+    return generation >= MAX_HOST_COUNT && getHost(generation) < hostCount;
+  }
+
   /** Throws {@link IllegalArgumentException} unless a repair can have built {@code generation}. */
   static void requireRebuilt(int generation) {
     Validate.isTrue(
@@ -80,7 +85,12 @@ public record ReplicaLocations(
     return retirementCountsByHost.getOrDefault(host, 0) % 2 == 1;
   }
 
-  ReplicaLocations withGeneration(int node, int generation) {
+  /** Returns whether these know of a {@code retire} that {@code other} does not. */
+  public boolean hasLaterRetirement(ReplicaLocations other) {
+    return !other.mergeWith(this).retirementCountsByHost.equals(other.retirementCountsByHost);
+  }
+
+  public ReplicaLocations withGeneration(int node, int generation) {
     return mergeWith(new ReplicaLocations(Map.of(node, generation), Map.of()));
   }
 

@@ -6,13 +6,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.marisol.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
 /** Small JSON files with snake_case keys, which other programs may read at any time. */
@@ -59,9 +56,7 @@ public final class JsonFiles {
   public static void replaceFile(Path file, Object value) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     writeFile(temporaryFile, value);
-    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-      channel.force(true);
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(temporaryFile);
+    DurableFiles.renamePath(temporaryFile, file);
   }
 }

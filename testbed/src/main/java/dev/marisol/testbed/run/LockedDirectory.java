@@ -1,6 +1,7 @@
 package dev.marisol.testbed.run;
 
 import dev.marisol.checker.events.EventLog;
+import dev.marisol.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -45,11 +46,10 @@ public final class LockedDirectory implements Closeable {
    * @throws OutputDirectoryException if another command holds the lock
    */
   public static LockedDirectory acquire(Path path) throws IOException {
+    DurableFiles.createDirectories(path);
     FileChannel lockFile =
         FileChannel.open(
-            Files.createDirectories(path).resolve(LOCK_FILE),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock(lockFile, false)) {
       lockFile.close();
       throw createInUseError(path);

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.disk.DataDirectoryException;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ import org.apache.commons.lang3.Validate;
  * and the manifest last, so a backup without one is incomplete. A restore changes none of them.
  */
 public final class BackupDirectory {
-  private static final String NAME = "ledger-backup";
+  static final String NAME = "ledger-backup";
   private static final String MANIFEST_NAME = "manifest.json";
   private static final String SCENARIO_NAME = "scenario.yaml";
 
@@ -109,10 +109,8 @@ public final class BackupDirectory {
           }
         }
       }
-      Files.move(
-          temporaryDirectory,
-          outputDirectory.resolve(NodeDisks.DIRECTORY_NAME),
-          StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.renamePath(
+          temporaryDirectory, outputDirectory.resolve(NodeDisks.DIRECTORY_NAME));
     } catch (DataDirectoryException damage) {
       throw new BadRequestException("cannot restore " + path + ": " + damage.getMessage(), damage);
     } finally {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.ledger.HighWaterMark;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +36,7 @@ public final class ClusterData {
   private final Path path;
   private final Path dataDirectory;
   private final List<StoredReplica> replicas;
+  private final Set<String> repairedReplicas;
   private final Optional<DataLayout> recordedLayout;
   private final Optional<HostReplicas> recordedShare;
   private final Optional<BackupDirectory.Manifest> backup;
@@ -52,6 +55,7 @@ public final class ClusterData {
     this.path = path;
     dataDirectory = path.resolve(NodeDisks.DIRECTORY_NAME);
     replicas = StoredReplica.listReplicas(dataDirectory);
+    repairedReplicas = StoredReplica.listRepairedNames(dataDirectory);
     recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
     recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
     backup = new BackupDirectory(path).findManifest();
@@ -70,22 +74,47 @@ public final class ClusterData {
   /**
    * Makes the next start in {@code path} serve its replicas' directories, whatever the chain has
    * had before. Returns the number of bookings in the marks that this discards.
+   *
+   * @param shards the shards to restore, or none for all
    */
-  public static long acceptPresentData(Path path) throws IOException {
+  public static long acceptPresentData(Path path, Set<Integer> shards) throws IOException {
     if (!isOutputDirectory(path)) {
       throw new BadRequestException(
           "DIR must be the --output of marisol up, which holds %s/, or an empty directory, got %s"
               .formatted(NodeDisks.DIRECTORY_NAME, path));
     }
     try (LockedDirectory unusedLock = LockedDirectory.acquire(path)) {
-      ChainMarks discarded = new ClusterData(path).marks;
-      // This file would prove that the shards without files have run. The next start writes it.
-      Files.deleteIfExists(path.resolve(DataLayout.FILE_NAME));
-      ReplicaMarks.forOutputDirectory(path).deleteFiles();
-      JsonFiles.replaceFile(
-          path.resolve(ChainMarks.FILE_NAME), discarded.restoreAt(System.currentTimeMillis()));
-      return discarded.shards().values().stream().mapToLong(HighWaterMark::bookingCount).sum();
+      ClusterData data = new ClusterData(path);
+      int shardCount = data.findLayout().map(DataLayout::storeShards).orElse(Integer.MAX_VALUE);
+      for (int shard : shards) {
+        if (shard < 0 || shard >= shardCount) {
+          throw new BadRequestException(
+              "--shard must be in [0, %d], got %d".formatted(shardCount - 1, shard));
+        }
+      }
+      if (shards.isEmpty()) {
+        // This file would keep the next start from restoring a backup. That start writes it.
+        Files.deleteIfExists(path.resolve(DataLayout.FILE_NAME));
+      }
+      ChainMarks restored =
+          data.marks
+              .restoreAt(System.currentTimeMillis(), shards)
+              .addFormerIds(data.backup.map(BackupDirectory.Manifest::shards).orElse(List.of()));
+      data.saveRestores(restored);
+      return countBookings(data.marks.shards().values())
+          - countBookings(restored.shards().values());
     }
+  }
+
+  /** Saves {@code restored}, which are the marks of this directory after further restores. */
+  void saveRestores(ChainMarks restored) throws IOException {
+    ReplicaMarks.forOutputDirectory(path)
+        .deleteFiles(shard -> !restored.shards().containsKey(shard));
+    JsonFiles.replaceFile(path.resolve(ChainMarks.FILE_NAME), restored);
+  }
+
+  private static long countBookings(Collection<HighWaterMark> marks) {
+    return marks.stream().mapToLong(HighWaterMark::bookingCount).sum();
   }
 
   /** A copy may have only the replicas' directories, and a refused start leaves only its lock. */
@@ -112,17 +141,37 @@ public final class ClusterData {
       Path path, Scenario scenario, List<Integer> localNodes, PrintWriter out) throws IOException {
     ClusterData data = new ClusterData(path);
     data.checkLayout(scenario, localNodes);
-    if (data.backup.isEmpty()
-        || data.recordedLayout.isPresent()
-        || Files.exists(data.dataDirectory)) {
+    if (data.backup.isEmpty()) {
       return data;
     }
     BackupDirectory.Manifest manifest = data.backup.get();
-    out.printf(
-        "Restoring the backup of %d bookings.%n",
-        manifest.shards().stream().mapToLong(HighWaterMark::bookingCount).sum());
+    data.requireOwnBackup(manifest);
+    if (data.recordedLayout.isPresent() || Files.exists(data.dataDirectory)) {
+      return data;
+    }
+    out.printf("Restoring the backup of %d bookings.%n", countBookings(manifest.shards()));
     new BackupDirectory(path).restoreReplicas(manifest, scenario, localNodes);
     return new ClusterData(path);
+  }
+
+  /**
+   * Each backup gives its shards new ids, so the marks show which one this directory began with.
+   */
+  private void requireOwnBackup(BackupDirectory.Manifest manifest) {
+    for (int shard = 0; shard < manifest.shards().size(); shard++) {
+      long shardId = manifest.shards().get(shard).shardId();
+      if (marks.shards().containsKey(shard)
+          && !marks.hasKnownId(shard, shardId)
+          && Files.exists(dataDirectory)) {
+        throw new BadRequestException(
+            ("%1$s holds a backup of %2$d bookings, but %3$s was not restored from it. To serve the"
+                    + " backup, move %1$s into an empty --output. To serve %3$s, move %1$s away")
+                .formatted(
+                    path.resolve(BackupDirectory.NAME),
+                    countBookings(manifest.shards()),
+                    dataDirectory));
+      }
+    }
   }
 
   /** Reads {@code file} if it exists, and refuses one that {@code up} did not write. */
@@ -175,14 +224,14 @@ public final class ClusterData {
       checkShare(scenario.topology(), share);
     }
     for (int shard = 0; shard < layout.storeShards(); shard++) {
-      checkShard(scenario.topology(), "store-" + shard, share);
+      checkShard(scenario.topology(), shard, share);
     }
   }
 
   /** Creates the directories of {@code localNodes}, so that a crash leaves no shard without any. */
   void prepareStart(Topology topology, List<Integer> localNodes) throws IOException {
     for (String name : listReplicaNames(topology, localNodes)) {
-      FileUtils.forceMkdir(dataDirectory.resolve(name).toFile());
+      DurableFiles.createDirectories(dataDirectory.resolve(name));
     }
     // Releases up to 0.3.0 left a copy of each replica, which their next start overwrote.
     for (StoredReplica replica : replicas) {
@@ -219,7 +268,7 @@ public final class ClusterData {
             .filter(node -> topology.getTier(node) == Tier.STORE)
             .filter(
                 node ->
-                    recordedLayout.isPresent()
+                    hasRun(List.of(topology.getNodeName(node)))
                         || findReplica(topology.getNodeName(node)).isPresent()
                         || (!replicas.isEmpty()
                             && !Files.isDirectory(
@@ -232,8 +281,8 @@ public final class ClusterData {
     return shards;
   }
 
-  /** Returns a shard that has all its replicas among {@code localNodes}, and no directory yet. */
-  Optional<Integer> findNewShard(Topology topology, List<Integer> localNodes) {
+  /** Returns the shards that have all replicas among {@code localNodes}, and no directory yet. */
+  List<Integer> listNewShards(Topology topology, List<Integer> localNodes) {
     List<String> share = listReplicaNames(topology, localNodes);
     return IntStream.range(0, topology.storeShards())
         .boxed()
@@ -244,7 +293,20 @@ public final class ClusterData {
                         name ->
                             share.contains(name)
                                 && !Files.isDirectory(dataDirectory.resolve(name))))
-        .findFirst();
+        .toList();
+  }
+
+  /** Returns the replicas that have files here, although {@code localNodes} lacks them. */
+  List<Integer> listUnusedReplicas(Topology topology, List<Integer> localNodes) {
+    return Target.parse("store", topology).nodeIndexes().stream()
+        .filter(node -> !localNodes.contains(node))
+        .filter(node -> findReplica(topology.getNodeName(node)).isPresent())
+        .toList();
+  }
+
+  /** Returns whether a file other than their own shows that one of {@code replicaNames} has run. */
+  private boolean hasRun(List<String> replicaNames) {
+    return recordedLayout.isPresent() || !Collections.disjoint(replicaNames, repairedReplicas);
   }
 
   private Optional<StoredReplica> findReplica(String name) {
@@ -285,23 +347,25 @@ public final class ClusterData {
   /**
    * Refuses a shard that has run, and has no replica here or elsewhere to copy its bookings from.
    */
-  private void checkShard(Topology topology, String shardName, List<String> share) {
+  private void checkShard(Topology topology, int shard, List<String> share) {
+    String shardName = "store-" + shard;
     List<String> names = listReplicaNames(topology, shardName);
     if (!share.containsAll(names) || names.stream().anyMatch(this::hasLog)) {
       return;
     }
     boolean hasInvalidFiles = names.stream().map(this::findReplica).anyMatch(Optional::isPresent);
     boolean hasDirectory = names.stream().map(dataDirectory::resolve).anyMatch(Files::isDirectory);
-    boolean hasRun = recordedLayout.isPresent() || (!replicas.isEmpty() && !hasDirectory);
-    if (hasInvalidFiles || (hasRun && !marks.hasPendingRestore())) {
+    boolean hasRun = hasRun(names) || (!replicas.isEmpty() && !hasDirectory);
+    if (hasInvalidFiles || (hasRun && !marks.hasPendingRestore(shard))) {
       throw new BadRequestException(
-          "%s has no %s of %s; put them back, or to start that shard without its bookings, %srun marisol restore %s"
+          "%s has no %s of %s; put them back, or to start that shard without its bookings, %srun marisol restore %s --shard %d"
               .formatted(
                   dataDirectory,
                   hasInvalidFiles ? "valid files" : "files",
                   shardName,
                   hasInvalidFiles ? "delete its files and " : "",
-                  path));
+                  path,
+                  shard));
     }
   }
 

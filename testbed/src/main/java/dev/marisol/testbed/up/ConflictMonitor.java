@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,8 +20,7 @@ import java.util.stream.IntStream;
  * Reports the replicas whose data directory contradicts their shard or its high-water mark.
  * Confined to the loop.
  */
-record ConflictMonitor(
-    Topology topology, EventLoop loop, LatestSamples samples, Supplier<ChainMarks> marks) {
+record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples, KnownMarks marks) {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** Much longer than the election of a shard whose replicas all run. */
@@ -85,12 +83,12 @@ record ConflictMonitor(
     DirectoryConflict conflict = getConflict(sample);
     String description = conflict.describeConflict(topology, sample.node());
     if (conflict.concernsMark() || conflict == DirectoryConflict.LOG_LOST) {
-      return "%s. %s has %d bookings, and the high-water mark is %d"
+      return "%s. %s has %d bookings, and the high-water mark is %s"
           .formatted(
               description,
               topology.getNodeName(sample.node()),
               sample.getValue(Metric.STORE_BOOKINGS),
-              marks.get().getMark(topology.getShard(sample.node())).bookingCount());
+              marks.describeMarks(topology.getShard(sample.node())));
     }
     return conflict == DirectoryConflict.UNDECIDED || conflict == DirectoryConflict.SKIPPED_ENTRIES
         ? "%s. Bookings that %s knows to be committed: %d"

@@ -24,9 +24,14 @@ sealed interface HostMessage {
    */
   default void checkBounds(HostList hosts, List<Integer> hostsByNode) {}
 
-  /** Asks for a {@link Report}. A host joins by naming itself among {@code addedHosts}. */
-  record GetReport(List<String> addedHosts) implements HostMessage {
+  /**
+   * Asks for a {@link Report}. A host joins by naming itself among {@code addedHosts}.
+   *
+   * @param marks the sender's, which show whether it is of the receiver's chain
+   */
+  record GetReport(List<String> addedHosts, ChainMarks marks) implements HostMessage {
     public GetReport {
+      requireNonNull(marks, "marks");
       addedHosts = List.copyOf(addedHosts);
     }
   }
@@ -36,8 +41,9 @@ sealed interface HostMessage {
    *
    * @param nodes those that have a process
    * @param nodesWithFiles the replicas whose directories held files when the host started
-   * @param marks those that a starting host adopts; see {@link MarkFile#getSharedMarks}
+   * @param marks see {@link KnownMarks#getSharedMarks}
    * @param observedMarks those that its replicas have reported since it started
+   * @param confirmedShards see {@link ReportFilter}
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
    * @param tiers the latest change of each tier that has been scaled
    * @param addedHosts the hosts that have joined, as far as this one has heard
@@ -52,6 +58,7 @@ sealed interface HostMessage {
       Set<Integer> nodesWithFiles,
       ChainMarks marks,
       ChainMarks observedMarks,
+      Set<Integer> confirmedShards,
       Set<Long> awaitedFaultIds,
       RepairReport repairs,
       List<TierRanges> tiers,
@@ -64,6 +71,7 @@ sealed interface HostMessage {
       addedHosts = List.copyOf(addedHosts);
       nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
+      confirmedShards = Set.copyOf(confirmedShards);
       requireNonNull(states, "states");
       requireNonNull(repairs, "repairs");
       requireNonNull(marks, "marks");

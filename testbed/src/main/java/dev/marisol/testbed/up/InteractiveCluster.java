@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.ClassArchive;
@@ -82,9 +84,26 @@ public final class InteractiveCluster {
 
   /** Serves, and ends the JVM with status 0 on a signal. Leaves otherwise only by an exception. */
   public void serve() throws IOException, InterruptedException {
-    try (ClusterDirectory directory = ClusterDirectory.open(path);
-        PortLease ports = new PortLease()) {
+    HostList listedHosts = hosts;
+    try (ClusterDirectory directory = ClusterDirectory.open(path)) {
+      while (true) {
+        try {
+          hosts = listedHosts;
+          serveDirectory(directory);
+        } catch (IOException failure) {
+          if (!(failure.getCause() instanceof SupersededDirectoryException superseded)) {
+            throw failure;
+          }
+          out.println(superseded.getMessage());
+          directory.deleteAddresses();
+          superseded.rewriteFiles(path, scenario.topology(), requireNonNull(listedHosts));
+        }
+      }
+    }
+  }
 
+  private void serveDirectory(ClusterDirectory directory) throws IOException, InterruptedException {
+    try (PortLease ports = new PortLease()) {
       Topology topology = scenario.topology();
       MembershipFile saved = MembershipFile.readFile(path);
       hosts = hosts == null ? null : mergeSavedHosts(hosts, saved);
@@ -157,6 +176,7 @@ public final class InteractiveCluster {
                 topology,
                 layout,
                 group,
+                cluster,
                 data.listNodesWithFiles(topology, layout.listLocalNodes()),
                 markFile,
                 repairs);
@@ -174,7 +194,7 @@ public final class InteractiveCluster {
             scenario.topology(),
             group.getLoop(),
             group.getRecorder().getLatestSamples(),
-            markFile::getMarks);
+            markFile.getKnownMarks());
     LiveLoad load =
         new LiveLoad(group, scenario, controls, layout, injector.getScaler(), page::addRiderSample);
     ClusterConsole console =
@@ -194,10 +214,10 @@ public final class InteractiveCluster {
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
-    new StartCheck(topology, layout, group, data, markFile, otherHosts)
+    new StartCheck(topology, layout, group, data, markFile.getKnownMarks(), otherHosts)
         .requireOwnData(STARTUP_TIMEOUT);
     data.prepareStart(topology, layout.listLocalNodes());
-    markFile.startSaving();
+    markFile.startSaving(cluster::sendMarks);
     group.getLoop().execute(repairs::resumeLearners);
     out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     group.runOnLoop(

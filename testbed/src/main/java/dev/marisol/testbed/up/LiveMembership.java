@@ -87,6 +87,17 @@ final class LiveMembership {
     return List.copyOf(changesByTier.values());
   }
 
+  /** Returns whether this host knows of a resize or an added host that another's lists lack. */
+  boolean isAheadOf(List<TierRanges> changes, List<String> addedEntries) {
+    return !addedEntries.containsAll(getHosts().listAddedEntries())
+        || changesByTier.values().stream()
+            .anyMatch(
+                own ->
+                    changes.stream()
+                        .filter(other -> other.tier() == own.tier())
+                        .allMatch(own::isNewerThan));
+  }
+
   Optional<TierRanges> findChange(Tier tier) {
     return Optional.ofNullable(changesByTier.get(tier));
   }

@@ -2,8 +2,7 @@ package dev.marisol.testbed.up;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.node.process.ReplicaMarkFile.ShardMark;
-import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.RequiredMarks;
 import dev.marisol.testbed.cluster.MarkRecorder;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.run.JsonFiles;
@@ -11,17 +10,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Set;
 import org.apache.commons.io.function.IORunnable;
 
 /**
- * Keeps the {@link ChainMarks} of a host that is up current, in memory and in its directory. It
- * collects them from the {@link ReplicaMarks}, which are exact but not synced, and from other
- * hosts. Thread-safe.
- *
- * <p>While the host serves, only what running replicas report raises a mark. So one host's wrong
- * file cannot stop the shards of the others.
+ * Connects the {@link KnownMarks} of a host that is up to its directory. It collects them from the
+ * {@link ReplicaMarks}, which are exact but not synced, and saves them. Thread-safe.
  */
 final class MarkFile implements MarkRecorder {
   private static final long SAVE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -33,12 +26,7 @@ final class MarkFile implements MarkRecorder {
   /** Guards {@link #savedMarks}, so that no reader of the marks waits for a sync. */
   private final Object saveLock = new Object();
 
-  private volatile ChainMarks marks;
-  private volatile ChainMarks observedMarks;
-
-  /** What the replicas of other hosts have reported since this one started. */
-  private ChainMarks remoteMarks = ChainMarks.NONE;
-
+  private final KnownMarks marks;
   private ChainMarks savedMarks;
   private volatile boolean hasFailed;
 
@@ -46,35 +34,22 @@ final class MarkFile implements MarkRecorder {
     this.group = group;
     this.out = out;
     replicaMarks = ReplicaMarks.forOutputDirectory(group.getDirectory().getPath().toAbsolutePath());
-    marks = data.getMarks();
+    marks = new KnownMarks(data.getMarks());
     savedMarks = data.getSavedMarks();
-    observedMarks = marks.withoutShards();
   }
 
-  ChainMarks getMarks() {
+  KnownMarks getKnownMarks() {
     return marks;
   }
 
-  /** Returns the marks that this host's replicas have reported since it started. */
-  ChainMarks getObservedMarks() {
-    return observedMarks;
-  }
-
-  /**
-   * Returns the marks that a starting host adopts. A stored mark that a leader has not reached can
-   * no longer keep its shard from serving, and may be of a copy. So it stays on this host.
-   *
-   * @param servedShards those that have had a leader since this host started
-   */
-  synchronized ChainMarks getSharedMarks(Set<Integer> servedShards) {
-    return marks.replaceMarks(servedShards, observedMarks.mergeWith(remoteMarks));
-  }
-
-  /** Reads the replicas' files first, since one that was just killed may have raised the mark. */
   @Override
-  public HighWaterMark readMark(int shard) {
+  public void collectMarks() {
     tryFileTask(this::collectReplicaMarks);
-    return marks.getMark(shard);
+  }
+
+  @Override
+  public RequiredMarks getRequiredMarks(int shard) {
+    return marks.getRequiredMarks(shard);
   }
 
   @Override
@@ -82,36 +57,32 @@ final class MarkFile implements MarkRecorder {
     return replicaMarks.getPath(replicaName, generation);
   }
 
-  /** Takes every mark that another host knows of, before this one starts its replicas. */
-  synchronized void adoptMarks(ChainMarks other) {
-    ChainMarks merged = marks.mergeWith(other);
-    if (merged.restoredAtMillis() != marks.restoredAtMillis()) {
-      tryFileTask(replicaMarks::deleteFiles);
+  /** Takes the restores that another host of this chain knows of. */
+  synchronized void adoptRestores(ChainMarks other) {
+    ChainMarks previous = marks.getMarks();
+    if (previous.lacksRestoreOf(other)) {
+      tryFileTask(
+          () ->
+              replicaMarks.deleteFiles(
+                  shard -> previous.getRestoreMillis(shard) < other.getRestoreMillis(shard)));
     }
-    marks = merged;
-    observedMarks = observedMarks.mergeWith(marks.withoutShards());
-  }
-
-  /** Takes what the replicas of another host have observed, and any later restore. */
-  synchronized void receiveReport(HostMessage.Report report) {
-    if (marks.findContradiction(report.marks()).isEmpty()) {
-      adoptMarks(report.observedMarks());
-      remoteMarks = remoteMarks.mergeWith(report.observedMarks());
-    }
+    marks.adoptRestores(other);
   }
 
   /**
    * Saves the marks now, and from now on whenever they have changed. It must precede the start of
    * any replica, so that the replicas' files then hold only what this start has observed. Blocks.
+   *
+   * @param onSaved runs on the event loop after each later attempt
    */
-  void startSaving() {
+  void startSaving(Runnable onSaved) {
     tryFileTask(
         () -> {
           writeMarks();
-          replicaMarks.deleteFiles();
+          replicaMarks.deleteFiles(shard -> true);
           Files.createDirectories(replicaMarks.directory());
         });
-    group.getLoop().execute(this::scheduleSave);
+    group.getLoop().execute(() -> scheduleSave(onSaved));
   }
 
   /** Blocks. */
@@ -127,22 +98,22 @@ final class MarkFile implements MarkRecorder {
             });
   }
 
-  private void scheduleSave() {
-    group
-        .getLoop()
-        .schedule(
-            SAVE_INTERVAL_NANOS, () -> group.runBlocking(this::saveMarks, this::scheduleSave));
+  private void scheduleSave(Runnable onSaved) {
+    Runnable onDone =
+        () -> {
+          onSaved.run();
+          scheduleSave(onSaved);
+        };
+    group.getLoop().schedule(SAVE_INTERVAL_NANOS, () -> group.runBlocking(this::saveMarks, onDone));
   }
 
   private synchronized void collectReplicaMarks() throws IOException {
-    List<ShardMark> reported = replicaMarks.readMarks();
-    marks = marks.raiseMarks(reported);
-    observedMarks = observedMarks.raiseMarks(reported);
+    marks.addLocalMarks(replicaMarks.readMarks());
   }
 
   private void writeMarks() throws IOException {
     synchronized (saveLock) {
-      ChainMarks latest = marks;
+      ChainMarks latest = marks.getMarks();
       if (!latest.equals(savedMarks)) {
         JsonFiles.replaceFile(group.getDirectory().getPath().resolve(ChainMarks.FILE_NAME), latest);
         savedMarks = latest;

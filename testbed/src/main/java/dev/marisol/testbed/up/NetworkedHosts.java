@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.cluster.ClusterLayout;
+import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.fault.LatestSamples;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.scenario.Target;
 import dev.marisol.testbed.up.HostMessage.FileVerification;
 import dev.marisol.testbed.up.HostMessage.NodeReport;
 import dev.marisol.testbed.up.HostMessage.Report;
@@ -54,15 +57,15 @@ final class NetworkedHosts implements OtherHosts {
   private final ClusterLayout layout;
   private final ProcessGroup group;
   private final Set<Integer> nodesWithFiles;
+  private final ProcessCluster cluster;
   private final MarkFile markFile;
+  private final KnownMarks marks;
+  private final ReportFilter filter;
   private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
-
-  /** The shards that have had a leader since this host started. */
-  private final Set<Integer> servedShards = new TreeSet<>();
 
   private @Nullable String hostConflict;
 
@@ -74,11 +77,15 @@ final class NetworkedHosts implements OtherHosts {
       Topology topology,
       ClusterLayout layout,
       ProcessGroup group,
+      ProcessCluster cluster,
       Set<Integer> nodesWithFiles,
       MarkFile markFile,
       RepairCoordinator repairs) {
     this.repairs = repairs;
+    this.cluster = cluster;
     this.markFile = markFile;
+    marks = markFile.getKnownMarks();
+    filter = new ReportFilter(topology, group.getLoop()::nanoTime);
     this.nodesWithFiles = nodesWithFiles;
     this.membership = membership;
     HostList hosts = membership.getHosts();
@@ -378,8 +385,9 @@ final class NetworkedHosts implements OtherHosts {
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
         nodesWithFiles.stream().filter(layout::isLocal).collect(Collectors.toSet()),
-        markFile.getSharedMarks(servedShards),
-        markFile.getObservedMarks(),
+        marks.getSharedMarks(),
+        marks.getLocalObservedMarks(),
+        filter.listConfirmedShards(),
         awaitedFaultIds,
         repairs.getReport(),
         membership.listChanges(),
@@ -388,9 +396,7 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   private void pollHosts(ClusterConsole console) {
-    group.getRecorder().getLatestSamples().getSamples().stream()
-        .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
-        .forEach(sample -> servedShards.add(topology.getShard(sample.node())));
+    updateMarks();
     for (int host : links.listOtherHosts()) {
       var unused =
           requestReport(host)
@@ -402,8 +408,28 @@ final class NetworkedHosts implements OtherHosts {
     group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> pollHosts(console));
   }
 
+  /** Notes which shards have a leader, and then holds this host's replicas to the present marks. */
+  private void updateMarks() {
+    LatestSamples samples = group.getRecorder().getLatestSamples();
+    Set<Integer> shards = new TreeSet<>();
+    for (int node : Target.parse("store", topology).nodeIndexes()) {
+      if (samples
+          .findRecentSample(node)
+          .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
+          .isPresent()) {
+        shards.add(topology.getShard(node));
+        filter.recordLeader(topology.getShard(node), layout.isLocal(node));
+      }
+    }
+    marks.recordLeaders(shards);
+    cluster.sendMarks();
+  }
+
+  /** The leaders may yet refuse the directory of a host that starts, so it resizes no other. */
   private void adoptState(ClusterConsole console, Report report) {
-    console.getScaling().adoptChanges(report.tiers());
+    if (report.isServing() || !(isChainServing || acceptsRequests)) {
+      console.getScaling().adoptChanges(report.tiers());
+    }
     if (acceptsRequests) {
       var unusedNotes = console.adoptControls(report.controls());
     }
@@ -414,28 +440,59 @@ final class NetworkedHosts implements OtherHosts {
     return links
         .callHost(
             host,
-            new HostMessage.GetReport(membership.getHosts().listAddedEntries()),
+            new HostMessage.GetReport(
+                membership.getHosts().listAddedEntries(), marks.getSharedMarks()),
             REPORT_TIMEOUT)
         .thenApply(
-            reply -> {
-              if (reply.orElse(null) instanceof Report report && report.host() == host) {
-                Optional<String> contradiction = membership.mergeAddedHosts(report.addedHosts());
-                if (contradiction.isPresent()) {
-                  hostConflict = contradiction.get();
-                  return Optional.empty();
-                }
-                receiveReport(report, requestNanos);
-                return Optional.of(report);
-              }
-              return Optional.empty();
-            });
+            reply ->
+                reply.orElse(null) instanceof Report report
+                        && report.host() == host
+                        && tryAcceptReport(report, requestNanos)
+                    ? Optional.of(report)
+                    : Optional.empty());
+  }
+
+  /** Every report enters here. One that is not accepted counts as no reply. */
+  private boolean tryAcceptReport(Report report, long requestNanos) {
+    ReportFilter.Decision decision =
+        filter.filterReport(
+            report,
+            marks.getMarks(),
+            repairs.getReport(),
+            membership.isAheadOf(report.tiers(), report.addedHosts()));
+    if (decision instanceof ReportFilter.Foreign foreign) {
+      hostConflict =
+          "host %d and host %d have directories of different chains: their marks of store-%d contradict. Give the host with the wrong one its own directory, or an empty --output"
+              .formatted(layout.hostIndex(), report.host(), foreign.shard());
+      return false;
+    }
+    if (decision instanceof ReportFilter.Superseded superseded) {
+      group.fail(new SupersededDirectoryException(report, superseded.repairs()));
+      return false;
+    }
+    markFile.adoptRestores(report.marks());
+    if (!(decision instanceof ReportFilter.Accepted accepted)) {
+      return false;
+    }
+    Optional<String> contradiction = membership.mergeAddedHosts(report.addedHosts());
+    if (contradiction.isPresent()) {
+      hostConflict = contradiction.get();
+      return false;
+    }
+    repairs.receiveReport(report.host(), accepted.repairs());
+    marks.addRemoteMarks(report.host(), report.marks(), report.observedMarks());
+    recordReport(report, requestNanos);
+    updateMarks();
+    return true;
   }
 
   private CompletableFuture<HostMessage> handleMessage(
       ClusterConsole console, HostMessage message) {
     if (message instanceof HostMessage.GetReport request) {
-      // A host whose list contradicts this one's learns that from the report.
-      membership.mergeAddedHosts(request.addedHosts());
+      // A host whose list or marks contradict this one's learns that from the report.
+      if (ReportFilter.isOfSameHistory(marks.getMarks(), request.marks())) {
+        membership.mergeAddedHosts(request.addedHosts());
+      }
       return CompletableFuture.completedFuture(createReport(console));
     }
     if (message instanceof FileVerification request) {
@@ -464,16 +521,11 @@ final class NetworkedHosts implements OtherHosts {
     throw new BadRequestException("message must be a request, got " + message);
   }
 
-  private void receiveReport(Report report, long requestNanos) {
+  private void recordReport(Report report, long requestNanos) {
     reportsByHost.put(report.host(), new ReceivedReport(report, requestNanos));
     if (report.isServing()) {
       isChainServing = true;
     }
-    // The repairs in a directory of another chain must not move the replicas of this one.
-    if (markFile.getMarks().findContradiction(report.marks()).isEmpty()) {
-      repairs.receiveReport(report.host(), report.repairs());
-    }
-    markFile.receiveReport(report);
     removeSamples(report.host(), report.nodes().stream().map(NodeReport::node).toList());
     for (NodeReport node : report.nodes()) {
       // The host may not have heard yet that a repair has moved the node.

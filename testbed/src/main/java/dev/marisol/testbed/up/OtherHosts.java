@@ -30,7 +30,9 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(List.of());
   }
 
-  /** Returns how the added hosts in a report have contradicted this host's, if they have. */
+  /**
+   * Returns how the marks or added hosts in a report have contradicted this host's, if they have.
+   */
   default Optional<String> findHostConflict() {
     return Optional.empty();
   }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -33,9 +34,12 @@ record ReplicaMarks(Path directory) {
     return marks;
   }
 
-  void deleteFiles() throws IOException {
+  /** Deletes each file, unless it has a valid mark of a shard that {@code isDeleted} rejects. */
+  void deleteFiles(IntPredicate isDeleted) throws IOException {
     for (Path file : listFiles()) {
-      Files.deleteIfExists(file);
+      if (ReplicaMarkFile.readMark(file).stream().allMatch(mark -> isDeleted.test(mark.shard()))) {
+        Files.deleteIfExists(file);
+      }
     }
   }
 

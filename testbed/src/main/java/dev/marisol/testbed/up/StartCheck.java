@@ -4,12 +4,14 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.repair.RepairFile;
 import dev.marisol.testbed.up.HostMessage.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Compares this host's directory with those of the other hosts, before any replica starts. */
@@ -18,11 +20,11 @@ record StartCheck(
     ClusterLayout layout,
     ProcessGroup group,
     ClusterData data,
-    MarkFile markFile,
+    KnownMarks marks,
     OtherHosts otherHosts) {
   /**
-   * Adopts the marks of the other hosts. Throws {@link BadRequestException} if they are of another
-   * chain, or if a shard that has run would start without any files.
+   * Waits for the reports of the other hosts. Throws {@link BadRequestException} if they are of
+   * another chain, or if a shard that has run would start without its files.
    */
   void requireOwnData(Duration timeout) throws IOException, InterruptedException {
     Optional<String> refusal =
@@ -42,31 +44,39 @@ record StartCheck(
     if (otherHosts.findHostConflict().isPresent()) {
       return CompletableFuture.completedFuture(otherHosts.findHostConflict());
     }
-    for (Report report : reports) {
-      Optional<Integer> shard = markFile.getMarks().findContradiction(report.marks());
-      if (shard.isPresent()) {
-        return CompletableFuture.completedFuture(
-            Optional.of(
-                "host %d and host %d have directories of different chains: their marks of store-%d contradict. Give the host with the wrong one its own directory, or an empty --output"
-                    .formatted(layout.hostIndex(), report.host(), shard.get())));
-      }
-      markFile.adoptMarks(report.marks());
+    Optional<String> refusal = describeUnusedReplica().or(() -> describeReplacedShard(reports));
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal);
     }
-    if (data.getMarks().hasPendingRestore()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    Optional<String> replacedShard = describeReplacedShard(reports);
-    if (replacedShard.isPresent()) {
-      return CompletableFuture.completedFuture(replacedShard);
-    }
-    Set<Integer> lostShards = data.listLostShards(topology, layout.listLocalNodes());
+    Set<Integer> lostShards = new TreeSet<>(data.listLostShards(topology, layout.listLocalNodes()));
+    lostShards.removeIf(data.getMarks()::hasPendingRestore);
     return otherHosts
         .findShardWithoutFiles(lostShards)
         .thenApply(
             shard ->
                 shard.map(
-                    "no host has files of store-%d; put them back, or to start that shard without its bookings, delete any damaged files of it and run marisol restore DIR on every host"
+                    "no host has files of store-%1$d; put them back, or to start that shard without its bookings, delete any damaged files of it and run marisol restore DIR --shard %1$d on every host"
                         ::formatted));
+  }
+
+  /**
+   * Finds a directory that may hold bookings, and that no replica would read. That is safe only if
+   * a mark would stop a shard that lacks them.
+   */
+  private Optional<String> describeUnusedReplica() {
+    return data.listUnusedReplicas(topology, layout.listLocalNodes()).stream()
+        .filter(node -> !marks.getMarks().shards().containsKey(topology.getShard(node)))
+        .findFirst()
+        .map(
+            node ->
+                ("%1$s/data/%2$s would not be served, since a %3$s puts that replica on host %4$d."
+                        + " Stop every host, and give each the %3$s that was copied with its data/,"
+                        + " or none. If a repair has replaced that directory, move it away")
+                    .formatted(
+                        group.getDirectory().getPath(),
+                        topology.getNodeName(node),
+                        RepairFile.FILE_NAME,
+                        layout.hostsByNode().get(node)));
   }
 
   /** A new directory cannot tell a new chain from one whose shard has its only files elsewhere. */
@@ -74,11 +84,12 @@ record StartCheck(
     boolean hasChainRun =
         reports.stream()
             .anyMatch(report -> report.isServing() || !report.nodesWithFiles().isEmpty());
-    return data.findNewShard(topology, layout.listLocalNodes())
-        .filter(shard -> hasChainRun)
+    return data.listNewShards(topology, layout.listLocalNodes()).stream()
+        .filter(shard -> hasChainRun && !data.getMarks().hasPendingRestore(shard))
+        .findFirst()
         .map(
             shard ->
-                "the chain has run on another host, but %1$s has no files of store-%2$d, which only this host holds; give this host's earlier --output, or to start that shard without its bookings, run marisol restore %1$s"
+                "the chain has run on another host, but %1$s has no files of store-%2$d, which only this host holds; give this host's earlier --output, or to start that shard without its bookings, run marisol restore %1$s --shard %2$d"
                     .formatted(group.getDirectory().getPath(), shard));
   }
 }

@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * A replica's directory that holds files.
@@ -33,6 +36,16 @@ record StoredReplica(String name, Optional<DataLayout> layout, boolean hasLog) {
       }
     }
     return replicas;
+  }
+
+  /**
+   * Returns the replicas of which a repair has left a directory under another name in {@code
+   * parent}.
+   */
+  static Set<String> listRepairedNames(Path parent) throws IOException {
+    return listEntries(parent, "store-[0-9]+-[0-9]\\.(replaced-by-)?[0-9-]+").stream()
+        .map(directory -> StringUtils.substringBefore(directory.getFileName().toString(), '.'))
+        .collect(Collectors.toSet());
   }
 
   static List<Path> listFiles(Path directory) throws IOException {

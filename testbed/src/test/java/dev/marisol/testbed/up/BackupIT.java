@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,8 +80,18 @@ class BackupIT {
     up.getHandle().destroy();
     up.waitForExit();
 
-    startUp(output).waitForOutput("Serving");
+    // An override leaves the rest of the backup's scenario in effect.
+    up = startUp(output, "--set=store.repair_delay=90s");
+    up.waitForOutput("Starting 9 nodes");
+    up.waitForOutput("Serving");
     assertThat(new BookingClient(output).listMissingBookings(BOOKING_COUNT + 10)).isEmpty();
+
+    up.getHandle().destroy();
+    up.waitForExit();
+    FileUtils.copyDirectory(interrupted.toFile(), output.toFile());
+    up = startUp(output);
+    up.waitForOutput("data was not restored from it");
+    assertThat(up.waitForExit()).isEqualTo(2);
   }
 
   @Test
@@ -130,8 +142,9 @@ class BackupIT {
     return directory.resolve(name);
   }
 
-  private MarisolProcess startUp(Path output) throws IOException {
-    processes.add(new MarisolProcess(directory, "up", "--output=" + output));
+  private MarisolProcess startUp(Path output, String... options) throws IOException {
+    processes.add(
+        new MarisolProcess(directory, ArrayUtils.insert(0, options, "up", "--output=" + output)));
     return processes.get(processes.size() - 1);
   }
 

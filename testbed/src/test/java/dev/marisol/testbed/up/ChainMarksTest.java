@@ -3,14 +3,19 @@ package dev.marisol.testbed.up;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.store.ledger.HighWaterMark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ChainMarksTest {
   private static final long SHARD_ID = 7;
@@ -47,7 +52,51 @@ class ChainMarksTest {
   void restoreSupersedesMarksFromAClockThatIsAhead() {
     ChainMarks marks = createMarks(1000, SHARD_ID, 3);
 
-    assertThat(marks.mergeWith(marks.restoreAt(10)).hasPendingRestore()).isTrue();
+    assertThat(marks.mergeWith(marks.restoreAt(10, Set.of())).hasPendingRestore(0)).isTrue();
+  }
+
+  /** The replacement of a shard's only host has an empty directory, so the shard gets a new id. */
+  @Test
+  void hostThatMissedARestoreIsOfTheChainAlthoughAShardHasANewId() {
+    ChainMarks absent = createMarks(0, SHARD_ID, 3);
+    ChainMarks running =
+        absent
+            .mergeWith(ChainMarks.NONE.restoreAt(5, Set.of()))
+            .raiseMark(0, new HighWaterMark(8, 0, 0));
+
+    assertThat(absent.findContradiction(running)).isEmpty();
+    assertThat(running.findContradiction(absent)).isEmpty();
+    assertThat(absent.mergeWith(running)).isEqualTo(running);
+    assertThat(running.mergeWith(absent)).isEqualTo(running);
+  }
+
+  @Test
+  void restoreOfOneShardKeepsTheMarksOfTheOthersOnEveryHost() {
+    HighWaterMark otherShard = new HighWaterMark(8, 9, 10);
+    ChainMarks marks = createMarks(2, SHARD_ID, 3).raiseMark(1, otherShard);
+
+    ChainMarks merged = marks.mergeWith(ChainMarks.NONE.restoreAt(5, Set.of(0)));
+
+    assertThat(merged.shards()).isEqualTo(Map.of(1, otherShard));
+    assertThat(merged.hasPendingRestore(0)).isTrue();
+    assertThat(marks.lacksRestoreOf(merged)).isTrue();
+    assertThat(merged.lacksRestoreOf(marks)).isFalse();
+  }
+
+  @Test
+  void readsFormatVersion1(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve(ChainMarks.FILE_NAME),
+        """
+        {"format_version": 1, "restored_at_millis": 5,
+         "shards": {"0": {"shard_id": 7, "booking_count": 3, "hash": 93}}}
+        """);
+
+    assertThat(new ClusterData(directory).getMarks())
+        .isEqualTo(
+            ChainMarks.NONE
+                .restoreAt(5, Set.of())
+                .raiseMark(0, new HighWaterMark(SHARD_ID, 3, 93)));
   }
 
   /** A host of another chain sees leaders too, and its marks must still show that it is foreign. */
@@ -62,7 +111,8 @@ class ChainMarksTest {
   }
 
   private static ChainMarks createMarks(long restoredAtMillis, long shardId, int count) {
-    return (restoredAtMillis == 0 ? ChainMarks.NONE : ChainMarks.NONE.restoreAt(restoredAtMillis))
+    ChainMarks original = ChainMarks.NONE.raiseMark(0, new HighWaterMark(shardId, 0, 0));
+    return (restoredAtMillis == 0 ? original : original.restoreAt(restoredAtMillis, Set.of()))
         .raiseMark(0, new HighWaterMark(shardId, count, 31L * count));
   }
 }

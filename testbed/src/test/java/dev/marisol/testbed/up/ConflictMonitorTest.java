@@ -21,7 +21,7 @@ class ConflictMonitorTest {
   private final EventLoop loop = world.getLoop();
   private final LatestSamples samples = new LatestSamples(loop);
   private final CompletableFuture<?> elections =
-      new ConflictMonitor(topology, loop, samples, () -> ChainMarks.NONE)
+      new ConflictMonitor(topology, loop, samples, new KnownMarks(ChainMarks.NONE))
           .failIfBlocked(new CompletableFuture<>());
 
   @Test

@@ -47,6 +47,7 @@ class HostMessageTest {
             Set.of(node.node()),
             marks,
             marks,
+            Set.of(0),
             Set.of(7L),
             RepairReport.NONE,
             List.of(
@@ -58,7 +59,7 @@ class HostMessageTest {
                         .ranges())),
             List.of("d"),
             3),
-        new HostMessage.GetReport(List.of("d")),
+        new HostMessage.GetReport(List.of("d"), marks),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }

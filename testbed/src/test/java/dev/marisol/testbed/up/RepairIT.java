@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,14 @@ class RepairIT {
     }
     assertThat(chain.runCommand(2, "retire", "host-0")).contains("takes --hosts");
     stopProcess(up);
+    FileUtils.copyDirectory(
+        root.resolve("chain/data").toFile(), root.resolve("copy/data").toFile());
 
+    startUp("copy").waitForOutput("Serving");
+    assertThat(new BookingClient(root.resolve("copy")).listMissingBookings(30)).isEmpty();
+
+    // As after a crash between the retirement of a directory and the write of repairs.json.
+    Files.createDirectory(root.resolve("chain/data/store-0-0"));
     startUp("chain").waitForOutput("Serving");
     assertThat(new BookingClient(chain.directory()).listMissingBookings(30)).isEmpty();
     assertThat(chain.directory().resolve("data/store-0-0/raft.log")).exists();
@@ -82,7 +90,9 @@ class RepairIT {
 
       // The lost host returns with its old replica, and takes the last original one.
       startHosts(basePort, 3);
-      assertThat(root.resolve("3/data/store-0-0.replaced-by-257/raft.log")).exists();
+      MarisolProcess.waitUntil(
+          "the retirement of its directory",
+          () -> Files.exists(root.resolve("3/data/store-0-0.replaced-by-257/raft.log")));
       chain.injectFault(0, "kill store-0-2");
       chain.waitForStatus("host 3 [^\n]*store-0-2");
       chain.waitUntilHealthy();

@@ -45,6 +45,23 @@ public final class RaftLogFile {
     this.file = file;
   }
 
+  /**
+   * Returns the committed generations in the valid prefix of {@code contents}, those of a log file.
+   *
+   * @throws DataDirectoryException if the header has an unknown format version
+   */
+  public static Generations parseGenerations(byte[] contents) {
+    Generations generations = Generations.ORIGINAL;
+    if (ReplicaIdentity.parseFileStart(NAME, contents).isPresent()) {
+      for (ByteBuf payload : RecordFile.listPayloads(contents)) {
+        if (payload.readByte() == GENERATIONS_RECORD) {
+          generations = Generations.readFrom(payload);
+        }
+      }
+    }
+    return generations;
+  }
+
   public int getTerm() {
     return term;
   }

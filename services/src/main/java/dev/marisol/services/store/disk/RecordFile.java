@@ -8,9 +8,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,12 +58,26 @@ final class RecordFile {
 
   /** Returns the payload of the first record in {@code fileStart}, if it is whole and valid. */
   static Optional<ByteBuf> findFirstPayload(byte[] fileStart) {
-    ByteBuf file = Unpooled.wrappedBuffer(fileStart);
-    int length = fileStart.length < PREFIX_BYTES ? 0 : file.getInt(0);
+    return readPayload(Unpooled.wrappedBuffer(fileStart));
+  }
+
+  /** Returns the payloads after the header of {@code contents}, up to the first invalid record. */
+  static List<ByteBuf> listPayloads(byte[] contents) {
+    ByteBuf file = Unpooled.wrappedBuffer(contents);
+    return Stream.generate(() -> readPayload(file))
+        .takeWhile(Optional::isPresent)
+        .skip(1)
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+
+  private static Optional<ByteBuf> readPayload(ByteBuf file) {
+    int offset = file.readerIndex();
+    int length = file.readableBytes() < PREFIX_BYTES ? 0 : file.getInt(offset);
     return length > 0
-            && length <= fileStart.length - PREFIX_BYTES
-            && file.getInt(8) == computeChecksum(file, PREFIX_BYTES, length)
-        ? Optional.of(file.slice(PREFIX_BYTES, length))
+            && length <= file.readableBytes() - PREFIX_BYTES
+            && file.getInt(offset + 8) == computeChecksum(file, offset + PREFIX_BYTES, length)
+        ? Optional.of(file.skipBytes(PREFIX_BYTES).readSlice(length))
         : Optional.empty();
   }
 

@@ -70,7 +70,7 @@ public enum DirectoryConflict {
     if (concernsMark()) {
       return ("store-%d does not serve: by DIR/high-water-marks.json, the directories that elected %s"
               + " %s. Stop the chain, move them away, and put back the shard's own. To serve them as"
-              + " they are and sell the missing seats again, run marisol restore DIR")
+              + " they are and sell the missing seats again, run marisol restore DIR --shard %1$d")
           .formatted(topology.getShard(nodeIndex), name, cause);
     }
     if (this == OTHER_MARK) {

@@ -1,0 +1,154 @@
+package dev.marisol.testbed.up;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.ReplicaLocations;
+import dev.marisol.testbed.up.HostMessage.Report;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The one place that decides what the report of another host may change. Confined to the event
+ * loop.
+ *
+ * <ul>
+ *   <li>A report of another chain, or from before a restore that this host knows of, changes
+ *       nothing.
+ *   <li>A host's locations of a shard are <i>confirmed</i> while the shard has a leader, once they
+ *       have been compared with those of the leader's host. Confirmed locations are raised only by
+ *       confirmed ones. So a {@code repairs.json} counts only for a shard without a leader, which
+ *       may need it to start.
+ *   <li>A host that knows more than the chain has the directory of a copy, or of the time before a
+ *       restore. It must start again with the chain's state.
+ * </ul>
+ */
+final class ReportFilter {
+  /** Longer than an election, so that none lets a stored location in. */
+  private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** What to do with a report. */
+  sealed interface Decision {}
+
+  /** The sender's marks of {@code shard} are of another chain. */
+  record Foreign(int shard) implements Decision {}
+
+  /** The sender has yet to hear of a restore. */
+  record Outdated() implements Decision {}
+
+  /** This host must start again, with {@code repairs} and the sender's restores and membership. */
+  record Superseded(RepairReport repairs) implements Decision {}
+
+  /** The report counts, with {@code repairs} in place of its own. */
+  record Accepted(RepairReport repairs) implements Decision {}
+
+  private final Topology topology;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Long> leaderSeenNanosByShard = new TreeMap<>();
+
+  /** The shards of which this host has no location that only a file vouches for. */
+  private final Set<Integer> comparedShards = new TreeSet<>();
+
+  ReportFilter(Topology topology, LongSupplier nanoClock) {
+    this.topology = topology;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Returns whether a host with the marks {@code other} is of this chain and its last restore. */
+  static boolean isOfSameHistory(ChainMarks marks, ChainMarks other) {
+    return marks.findContradiction(other).isEmpty() && !other.lacksRestoreOf(marks);
+  }
+
+  /** Records that {@code shard} has a serving leader, which {@code isLocal} puts on this host. */
+  void recordLeader(int shard, boolean isLocal) {
+    leaderSeenNanosByShard.put(shard, nanoClock.getAsLong());
+    if (isLocal) {
+      comparedShards.add(shard);
+    }
+  }
+
+  Set<Integer> listConfirmedShards() {
+    return comparedShards.stream().filter(this::hasRecentLeader).collect(Collectors.toSet());
+  }
+
+  /**
+   * Decides on {@code report}. The caller must then do what the decision says.
+   *
+   * @param marks this host's
+   * @param repairs this host's
+   * @param hasLaterMembership whether this host knows of a resize or a host that the report lacks
+   */
+  Decision filterReport(
+      Report report, ChainMarks marks, RepairReport repairs, boolean hasLaterMembership) {
+    Optional<Integer> foreignShard = marks.findContradiction(report.marks());
+    if (foreignShard.isPresent()) {
+      return new Foreign(foreignShard.get());
+    }
+    // These shards have run since a restore of which this host has not heard.
+    Set<Integer> missedShards =
+        marks.shards().keySet().stream()
+            .filter(report.marks().shards()::containsKey)
+            .filter(shard -> marks.getRestoreMillis(shard) < report.marks().getRestoreMillis(shard))
+            .collect(Collectors.toSet());
+    boolean isOutdated = report.marks().lacksRestoreOf(marks);
+    Predicate<Integer> isDecidedByReport =
+        shard ->
+            missedShards.contains(shard)
+                || (!isOutdated
+                    && report.confirmedShards().contains(shard)
+                    && !comparedShards.contains(shard));
+    ReplicaLocations own = repairs.locations();
+    ReplicaLocations reported = report.repairs().locations();
+    boolean hasOtherHistory =
+        listShardsAhead(own, reported).stream().anyMatch(isDecidedByReport)
+            || (!missedShards.isEmpty()
+                && (hasLaterMembership || own.hasLaterRetirement(reported)));
+    if (hasOtherHistory) {
+      return new Superseded(
+          repairs.replaceNodes(
+              node -> isDecidedByReport.test(topology.getShard(node)), report.repairs()));
+    }
+    return isOutdated ? new Outdated() : acceptRepairs(report, own);
+  }
+
+  private Accepted acceptRepairs(Report report, ReplicaLocations own) {
+    Set<Integer> confirmedShards = listConfirmedShards();
+    ReplicaLocations reported = report.repairs().locations();
+    Map<Integer, Integer> generations = new TreeMap<>(reported.generationsByNode());
+    generations
+        .keySet()
+        .removeIf(
+            node ->
+                confirmedShards.contains(topology.getShard(node))
+                    && !report.confirmedShards().contains(topology.getShard(node)));
+    ReplicaLocations accepted =
+        new ReplicaLocations(generations, reported.retirementCountsByHost());
+    listShardsAhead(accepted, own).stream()
+        .filter(shard -> !report.confirmedShards().contains(shard))
+        .forEach(comparedShards::remove);
+    report.confirmedShards().stream()
+        .filter(shard -> !listShardsAhead(own, reported).contains(shard))
+        .forEach(comparedShards::add);
+    return new Accepted(report.repairs().withLocations(accepted));
+  }
+
+  /** Returns the shards in which {@code first} has a higher generation than {@code second}. */
+  private Set<Integer> listShardsAhead(ReplicaLocations first, ReplicaLocations second) {
+    return first.generationsByNode().keySet().stream()
+        .filter(node -> first.getGeneration(node) > second.getGeneration(node))
+        .map(topology::getShard)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasRecentLeader(int shard) {
+    Long seenNanos = leaderSeenNanosByShard.get(shard);
+    return seenNanos != null && nanoClock.getAsLong() - seenNanos < LEADER_TIMEOUT_NANOS;
+  }
+}
