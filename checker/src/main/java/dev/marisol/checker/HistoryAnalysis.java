@@ -66,6 +66,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
 
   private final SafetyPasses safetyPasses;
   private final long riderTimeoutNanos;
+  private final long tailStartNanos;
   private final int shardCount;
   private final int cacheCount;
   private final int bookingNodeCount;
@@ -75,6 +76,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   private final Long2ObjectOpenHashMap<Attempt> earlyAnswers = new Long2ObjectOpenHashMap<>();
 
   private final boolean hasUnwelcomeRiders;
+
+  /** The requests that arrived after the measured period and have had their last attempt. */
+  private long tailRequestCount;
 
   /** The sender of the next attempt and its population; null in a run without populations. */
   private @Nullable Sender sender;
@@ -90,6 +94,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     this.arrivals = arrivals;
     generators = new GeneratorHealth(events.getUntriggeredPeriod());
     riderTimeoutNanos = events.run().riderTimeoutNanos();
+    tailStartNanos = events.getTailStartNanos();
     shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
     cacheCount = events.run().findNodes(Tier.CACHE).size();
     bookingNodeCount = events.run().findNodes(Tier.BOOKING).size();
@@ -102,7 +107,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     welcome = hasUnwelcomeRiders ? new RiderTraffic(shardCount) : all;
     traffic = all.total();
     shards = all.shards();
-    populations = new Populations(events.run());
+    populations = new Populations(events.run(), tailStartNanos);
     faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
     bookingGaps = new BookingGaps(shardCount);
     kinds = events.run().requestKinds().stream().map(KindTraffic::new).toList();
@@ -115,7 +120,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       arrivals.finishHistory();
     }
     long startedCount = generators.getFirstAttemptCount();
-    long finishedCount = traffic.getRequests().requests().sumAll();
+    long finishedCount = traffic.getRequests().requests().sumAll() + tailRequestCount;
     if (startedCount != scheduledCount || finishedCount != scheduledCount) {
       problems.add(
           "%s has %d first and %d last attempts for %d requests"
@@ -184,7 +189,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat)
       throws HistoryFormatException {
     safetyPasses.onBooking(attempt, rider, requestedSeat, bookedSeat);
-    bookingGaps.addBooking(attempt);
+    if (isMeasured(attempt)) {
+      bookingGaps.addBooking(attempt);
+    }
     addAttempt(attempt, true);
   }
 
@@ -195,10 +202,10 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       throw new HistoryFormatException("kind must be below " + kinds.size() + ", got " + kindIndex);
     }
     KindTraffic kind = kinds.get(kindIndex);
-    if (isWelcome()) {
+    if (isWelcome() && isMeasured(attempt)) {
       kind.addAttempt(response, attempt.outcome());
     }
-    if (attempt.last() && isWelcome()) {
+    if (attempt.last() && isWelcome() && isMeasured(attempt)) {
       Attempt deciding = earlyAnswers.getOrDefault(attempt.requestId(), attempt);
       kind.addRequest(deciding, isAnswerInTime(deciding), response);
     }
@@ -241,6 +248,24 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
     Attempt earlyAnswer = earlyAnswers.isEmpty() ? null : earlyAnswers.get(attempt.requestId());
     traffic.addAttempt(attempt);
     generators.addAttempt(attempt);
+    if (isMeasured(attempt)) {
+      addMeasuredAttempt(attempt, booking, earlyAnswer);
+    }
+    if (sender != null) {
+      populations.addAttempt(sender, attempt, booking, earlyAnswer != null);
+    }
+    if (attempt.last()) {
+      addRequest(
+          earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()),
+          attempt,
+          booking);
+    } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
+      earlyAnswers.put(attempt.requestId(), attempt);
+    }
+    sender = null;
+  }
+
+  private void addMeasuredAttempt(Attempt attempt, boolean booking, @Nullable Attempt earlyAnswer) {
     faultCoverage.addAttempt(attempt, booking);
     shedLatency.addAttempt(
         attempt,
@@ -260,22 +285,14 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
         arrivals.addDependentRequest(attempt, booking);
       }
     }
-    if (sender != null) {
-      populations.addAttempt(sender, attempt, booking, earlyAnswer != null);
-    }
-    if (attempt.last()) {
-      addRequest(
-          earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()),
-          attempt,
-          booking);
-    } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
-      earlyAnswers.put(attempt.requestId(), attempt);
-    }
-    sender = null;
   }
 
   /** Counts a request by {@code deciding}: its first answer, or else its {@code last} attempt. */
   private void addRequest(Attempt deciding, Attempt last, boolean booking) {
+    if (!isMeasured(deciding)) {
+      tailRequestCount++;
+      return;
+    }
     boolean answered = isAnswerInTime(deciding);
     all.addRequest(deciding, booking, answered);
     if (hasUnwelcomeRiders && isWelcome()) {
@@ -292,6 +309,11 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
       loss.addWelcomeLoss(last);
       lossTimeline.addLoss(deciding);
     }
+  }
+
+  /** Returns whether the request of {@code attempt} arrived before the tail of the load. */
+  private boolean isMeasured(Attempt attempt) {
+    return attempt.arrivalNanos() < tailStartNanos;
   }
 
   private boolean isWelcome() {

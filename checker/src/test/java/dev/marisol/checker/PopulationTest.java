@@ -6,6 +6,7 @@ import static dev.marisol.checker.history.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription.Population;
 import dev.marisol.checker.events.RunDescription.Step;
@@ -46,6 +47,7 @@ class PopulationTest extends RunTest {
   private long thinkMillis = 100;
   private long startGapMillis = 20;
   private long maxWaitMillis = Long.MAX_VALUE;
+  private long loadEndMillis = RunBuilder.END_MILLIS;
   private int finishedCount;
   private int lostCount;
   private int seatCount;
@@ -135,13 +137,54 @@ class PopulationTest extends RunTest {
 
   @Test
   void doesNotLoseAJourneyToASoldOutTrain() {
-    // No booking is sent after the trigger, which would otherwise be too few to judge.
     RunResult result =
-        checkJourneys((start, time, booking) -> time < 9000 ? Reply.ANSWER : Reply.SOLD_OUT);
+        checkJourneys((start, time, booking) -> start % 100 == 0 ? Reply.ANSWER : Reply.SOLD_OUT);
 
     assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(Verdict.RECOVERED);
     assertThat(result.countLostJourneys()).isZero();
+    assertThat(result.populations().get(PEOPLE).soldOutJourneys()).isEqualTo(1600);
+  }
+
+  @Test
+  void needsASampleOfTheStepsAfterASoldOutTrain() {
+    RunResult result =
+        checkJourneys((start, time, booking) -> time < 9000 ? Reply.ANSWER : Reply.SOLD_OUT);
+
+    assertThat(result.invalidReasons()).singleElement().asString().contains("step 2 ('booking')");
+    assertThat(result.countLostJourneys()).isZero();
     assertThat(result.populations().get(PEOPLE).soldOutJourneys()).isEqualTo(2000 - finishedCount);
+  }
+
+  /** A journey takes 15 s, so each that starts after the recovery window books in the tail. */
+  @Test
+  void judgesAJourneyByTheStepsThatItTakesInTheTailOfTheLoad() {
+    thinkMillis = 5000;
+    run.recoveryWindowMillis = 18_000;
+    addLoadTail(20_000);
+
+    RunResult result =
+        checkJourneys(
+            (start, time, booking) ->
+                booking && time >= RunBuilder.END_MILLIS && start % 100 == 0
+                    ? Reply.SHED
+                    : Reply.ANSWER);
+
+    assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(Verdict.DEGRADED);
+    assertThat(result.countJourneys()).isEqualTo(2000);
+    assertThat(result.countLostJourneys()).isEqualTo(150);
+    assertThat(result.loss().lostRequests()).isZero();
+    assertThat(result.populations().get(PEOPLE).seatsSold()).isEqualTo(result.countSeatsSold());
+  }
+
+  @Test
+  void losesAJourneyThatOutlastsTheTailOfTheLoad() {
+    addLoadTail(100);
+
+    PopulationResult people =
+        checkJourneys((start, time, booking) -> Reply.ANSWER).populations().get(PEOPLE);
+
+    assertThat(people.lostJourneys()).isEqualTo(10);
+    assertThat(people.journeysInProgress()).isZero();
   }
 
   @Test
@@ -393,8 +436,13 @@ class PopulationTest extends RunTest {
             new Population("people", false, SECOND, true, 3, steps));
   }
 
+  private void addLoadTail(long durationMillis) {
+    loadEndMillis += durationMillis;
+    run.addEvent(new Event.LoadStopped(loadEndMillis * MILLISECOND));
+  }
+
   private void addJourneys(Service service) {
-    for (long time = 0; time < RunBuilder.END_MILLIS; time += startGapMillis) {
+    for (long time = 0; time < loadEndMillis; time += startGapMillis) {
       addJourney(time, service);
     }
   }
@@ -409,7 +457,7 @@ class PopulationTest extends RunTest {
     long waitedMillis = 0;
     int answerCount = 0;
     Reply reply = Reply.ANSWER;
-    while (time < RunBuilder.END_MILLIS) {
+    while (time < loadEndMillis) {
       boolean booking = answerCount == readCount;
       reply = service.getReply(startMillis, time, booking);
       addRequest(journeyId, time, booking, reply);

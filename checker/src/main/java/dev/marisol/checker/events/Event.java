@@ -33,9 +33,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
   @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
   @JsonSubTypes.Type(value = Event.ScenarioDescribed.class, name = "scenario_described"),
+  @JsonSubTypes.Type(value = Event.WorkloadDescribed.class, name = "workload_described"),
   @JsonSubTypes.Type(value = Event.CpuCostsVaried.class, name = "cpu_costs_varied"),
   @JsonSubTypes.Type(value = Event.Verified.class, name = "verified"),
   @JsonSubTypes.Type(value = Event.RunFailed.class, name = "run_failed"),
+  @JsonSubTypes.Type(value = Event.LoadStopped.class, name = "load_stopped"),
   @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
   @JsonSubTypes.Type(value = Event.HistoryClosed.class, name = "history_closed")
 })
@@ -226,6 +228,21 @@ public sealed interface Event {
       implements Event {}
 
   /**
+   * What the riders who are not unwelcome send in a healthy run, and so needs a sample after the
+   * trigger. Recorded once by each host. Absent before version 6 of the format.
+   *
+   * @param kinds the names of a service's requests, or {@code reads} and {@code bookings}
+   * @param populations the names of those populations
+   */
+  record WorkloadDescribed(long timeNanos, List<String> kinds, List<String> populations)
+      implements Event {
+    public WorkloadDescribed {
+      kinds = List.copyOf(kinds);
+      populations = List.copyOf(populations);
+    }
+  }
+
+  /**
    * A simulation was repeated with other CPU costs. Its time is not recorded, and is 0. Absent
    * before version 5 of the format.
    *
@@ -255,9 +272,15 @@ public sealed interface Event {
   }
 
   /**
+   * The arrivals have stopped. They went on after the measured period, until all of its requests
+   * and journeys were decided. Absent before version 6 of the format, where they stopped with it.
+   */
+  record LoadStopped(long timeNanos) implements Event {}
+
+  /**
    * The run is complete.
    *
-   * @param timeNanos the end of the measured period, after which no request arrived
+   * @param timeNanos the end of the measured period
    */
   record RunEnded(long timeNanos) implements Event {}
 

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 
 /** The layout of an event log: JSON Lines, with a {@link Header} and then one event a line. */
 final class EventLogFormat {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** The first version with {@link LineChecksums}, an {@link #END_LINE} and a run id. */
   static final int CHECKSUM_VERSION = 4;

@@ -16,7 +16,7 @@ final class OpenJourney {
     /** The rider got every answer that it needed, and no seat was left. */
     SOLD_OUT,
     LOST,
-    /** The run ended while the rider was between two steps, with its latest request answered. */
+    /** The load ended while the rider was between two steps, with its latest request answered. */
     IN_PROGRESS
   }
 

@@ -50,7 +50,11 @@ public final class PopulationTraffic {
     if (deciding.outcome().isAnswer() && !sender.auxiliary()) {
       progress.increment(deciding.arrivalNanos());
     }
-    acknowledgedSeatCount += deciding.outcome() == Outcome.BOOKED ? 1 : 0;
+  }
+
+  /** Counts the first answer to a booking, also to one in the tail of the load. */
+  void addBookingAnswer(Outcome outcome) {
+    acknowledgedSeatCount += outcome == Outcome.BOOKED ? 1 : 0;
   }
 
   void addJourney(OpenJourney journey, OpenJourney.Result result, long endNanos) {

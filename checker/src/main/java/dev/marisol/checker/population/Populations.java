@@ -28,7 +28,11 @@ public final class Populations {
   /** The population of each booking that may hold a seat of which its rider has not learned. */
   private final Long2IntOpenHashMap populationsByUnknownBooking = new Long2IntOpenHashMap();
 
-  public Populations(RunDescription run) {
+  private final long tailStartNanos;
+
+  /** Journeys that start at {@code tailStartNanos} or later are checked, but not counted. */
+  public Populations(RunDescription run, long tailStartNanos) {
+    this.tailStartNanos = tailStartNanos;
     populations = run.populations().stream().map(PopulationTraffic::new).toList();
   }
 
@@ -93,6 +97,7 @@ public final class Populations {
     Outcome outcome = attempt.outcome();
     if (booking && outcome.isAnswer()) {
       populationsByUnknownBooking.remove(attempt.requestId());
+      populations.get(sender.population()).addBookingAnswer(outcome);
     } else if (booking && !outcome.isDefiniteRefusal()) {
       populationsByUnknownBooking.put(attempt.requestId(), sender.population());
     }
@@ -117,10 +122,13 @@ public final class Populations {
       throw new HistoryFormatException("journey " + journeyId + " ended before it started");
     }
     PopulationTraffic owner = populations.get(journey.population);
-    owner.addJourney(
-        journey,
-        journey.deriveResult(journeyId, reason, owner.getPopulation().steps().size()),
-        endNanos);
+    OpenJourney.Result result =
+        journey.deriveResult(journeyId, reason, owner.getPopulation().steps().size());
+    // A tail lasts as long as a journey with timely answers can take.
+    boolean isOverdue = result == OpenJourney.Result.IN_PROGRESS && endNanos >= tailStartNanos;
+    if (journey.startNanos < tailStartNanos) {
+      owner.addJourney(journey, isOverdue ? OpenJourney.Result.LOST : result, endNanos);
+    }
   }
 
   public void addReadBack(ReadBack readBack) {

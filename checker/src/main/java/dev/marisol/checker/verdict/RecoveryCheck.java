@@ -12,7 +12,6 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.Verdict;
-import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.RiderTraffic;
@@ -21,13 +20,11 @@ import dev.marisol.checker.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +49,10 @@ public final class RecoveryCheck {
   /** A kind that fails two of three requests has this many answers in a row in 0.4% of runs. */
   public static final int MIN_KIND_REQUEST_COUNT = 5;
 
+  // The names of the chain's two kinds of request.
+  public static final String READS = "reads";
+  public static final String BOOKINGS = "bookings";
+
   private final RunEvents events;
   private final OfferedLoad offered;
 
@@ -61,6 +62,7 @@ public final class RecoveryCheck {
   private final List<PopulationTraffic> populations;
 
   private final RecoveryTime recoveryTime;
+  private final SampleCheck samples;
   private final List<Integer> collapsedShards;
 
   /**
@@ -83,6 +85,7 @@ public final class RecoveryCheck {
         allPopulations.stream().filter(each -> !each.getPopulation().unwelcome()).toList();
     ShardTraffic shards = welcome.shards();
     recoveryTime = new RecoveryTime(events, traffic, shards, kinds, populations);
+    samples = new SampleCheck(events, recoveryTime);
     Interval afterWindow = events.getPeriodAfterRecoveryWindow();
     Interval last =
         new Interval(
@@ -121,71 +124,17 @@ public final class RecoveryCheck {
     }
     List<String> problems = new ArrayList<>();
     if (kinds.isEmpty()) {
-      findChainProblem("reads", traffic.getReads()).ifPresent(problems::add);
-      findChainProblem("bookings", traffic.getBookings()).ifPresent(problems::add);
+      samples.findChainProblem(READS, traffic.getReads()).ifPresent(problems::add);
+      samples.findChainProblem(BOOKINGS, traffic.getBookings()).ifPresent(problems::add);
       findUnobservedRelapse().ifPresent(problems::add);
     }
-    for (KindTraffic kind : kinds) {
-      findProblem("requests '" + kind.kind().name() + "'", kind.traffic().getRequests())
-          .ifPresent(problems::add);
-    }
-    populations.forEach(population -> findProblem(population).ifPresent(problems::add));
+    kinds.stream()
+        .filter(samples::isRequired)
+        .forEach(kind -> samples.findProblem(kind).ifPresent(problems::add));
+    populations.stream()
+        .filter(samples::isRequired)
+        .forEach(population -> samples.findProblem(population).ifPresent(problems::add));
     return problems;
-  }
-
-  /**
-   * A population that appears only with the trigger has no level to return to. Journeys that are
-   * all still in progress show nothing about their last steps.
-   */
-  private Optional<String> findProblem(PopulationTraffic population) {
-    RequestCounts requests = population.getTraffic().getRequests();
-    if (requests.requests().sumInterval(new Interval(0, events.getTrigger().startNanos())) == 0) {
-      return Optional.empty();
-    }
-    String name = "'" + population.getPopulation().name() + "'";
-    long completedCount =
-        population
-            .getJourneys()
-            .getCompletions()
-            .sumInterval(new Interval(events.getTrigger().endNanos(), events.endNanos()));
-    if (population.getPopulation().hasJourney() && completedCount < MIN_KIND_REQUEST_COUNT) {
-      return Optional.of(
-          "only %d journeys of %s finished after the trigger; raise their share or the duration"
-              .formatted(completedCount, name));
-    }
-    return findProblem("the requests of " + name, requests, MIN_KIND_REQUEST_COUNT);
-  }
-
-  /**
-   * With journeys, the replies decide which requests are sent: a sold-out train gets no booking,
-   * and a token may need no renewal. The completed journeys are then the evidence. Nor does a class
-   * need evidence that only unwelcome riders send.
-   */
-  private int getMinRequestCount(RequestCounts counts) {
-    return events.run().hasJourneys()
-            || (events.run().hasUnwelcomeRiders() && counts.requests().sumAll() == 0)
-        ? 0
-        : MIN_KIND_REQUEST_COUNT;
-  }
-
-  /** A workload may have no bookings or no reads, other than those of a release. */
-  private Optional<String> findChainProblem(String name, RequestCounts counts) {
-    LongSummaryStatistics releaseTimes =
-        events.faults().stream()
-            .filter(fault -> fault.type() == FaultType.RELEASE)
-            .flatMapToLong(fault -> LongStream.of(fault.startNanos(), fault.endNanos()))
-            .summaryStatistics();
-    long releasedCount =
-        releaseTimes.getCount() == 0
-            ? 0
-            : counts
-                .requests()
-                .sumBins(
-                    BinnedCounter.toBin(releaseTimes.getMin()) - 1,
-                    BinnedCounter.toBin(releaseTimes.getMax()) + 2);
-    return counts.requests().sumAll() == releasedCount
-        ? Optional.empty()
-        : findProblem(name, counts);
   }
 
   /** Half of the final period suffices, since a runner times the trigger's end with some lag. */
@@ -204,32 +153,20 @@ public final class RecoveryCheck {
                     + "s");
   }
 
-  private Optional<String> findProblem(String name, RequestCounts counts) {
-    return findProblem(name, counts, getMinRequestCount(counts));
-  }
-
-  private Optional<String> findProblem(String name, RequestCounts counts, int minRequestCount) {
-    return recoveryTime
-        .findMissingEvidence(counts, minRequestCount)
-        .map(
-            sample ->
-                "%s are too rare to judge (%s); raise their share or the duration"
-                    .formatted(name, sample));
+  /** Returns whether welcome riders send {@code kind}. Only then does it have a verdict. */
+  boolean isSent(KindTraffic kind) {
+    return samples.isRequired(kind) || kind.traffic().getRequests().requests().sumAll() > 0;
   }
 
   /** Returns the verdict of one kind of request. */
-  Verdict getVerdict(Traffic kind) {
-    if (isUnreached(kind)) {
+  Verdict getVerdict(KindTraffic kind) {
+    if (isUnreached(kind.traffic())) {
       return getVerdict();
     }
-    if (Double.isNaN(getRecoverySeconds(kind))) {
-      return classifyFailure(kind);
+    if (Double.isNaN(getRecoverySeconds(kind.traffic()))) {
+      return classifyFailure(kind.traffic());
     }
-    return recoveryTime
-            .findMissingEvidence(kind.getRequests(), getMinRequestCount(kind.getRequests()))
-            .isPresent()
-        ? Verdict.INVALID
-        : Verdict.RECOVERED;
+    return samples.findProblem(kind).isPresent() ? Verdict.INVALID : Verdict.RECOVERED;
   }
 
   /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
@@ -255,7 +192,7 @@ public final class RecoveryCheck {
     if (Double.isNaN(getRecoverySeconds(population))) {
       return classifyFailure(List.of(population));
     }
-    return findProblem(population).isPresent() ? Verdict.INVALID : Verdict.RECOVERED;
+    return samples.findProblem(population).isPresent() ? Verdict.INVALID : Verdict.RECOVERED;
   }
 
   /** Returns the time from the trigger's end to the recovery of one population, or NaN. */

@@ -156,6 +156,19 @@ public record RunEvents(
     return hosts.stream().flatMap(host -> host.findEvents(type).stream()).toList();
   }
 
+  /**
+   * Returns whether the load went on after {@link #endNanos}. The requests and journeys that
+   * started in this tail count only for the safety promises.
+   */
+  public boolean hasLoadTail() {
+    return !findEvents(Event.LoadStopped.class).isEmpty();
+  }
+
+  /** Returns the time from which arrivals belong to the tail of the load. */
+  public long getTailStartNanos() {
+    return hasLoadTail() ? endNanos : Long.MAX_VALUE;
+  }
+
   public Repairs findRepairs() {
     return new Repairs(findEvents(Event.ReplicaMoved.class));
   }

@@ -47,8 +47,7 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
     for (KindTraffic kind : kinds) {
       long lostCount = kind.traffic().getRequests().countLost(period);
       long rejectedCount = kind.unauthorized().sumInterval(period);
-      if (2 * rejectedCount > lostCount
-          && recovery.getVerdict(kind.traffic()) != Verdict.RECOVERED) {
+      if (2 * rejectedCount > lostCount && recovery.getVerdict(kind) != Verdict.RECOVERED) {
         problems.add(
             String.format(
                 Locale.ROOT,
@@ -64,7 +63,10 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
 
   public ServiceResult createResult(RecoveryCheck recovery, boolean valid) {
     return new ServiceResult(
-        kinds.stream().map(kind -> judgeKind(kind, recovery, valid)).toList(),
+        kinds.stream()
+            .filter(recovery::isSent)
+            .map(kind -> judgeKind(kind, recovery, valid))
+            .toList(),
         events.findEvents(Event.Verified.class).stream()
             .map(Event.Verified::exitStatus)
             .findFirst()
@@ -79,7 +81,7 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
     return new ServiceResult.RequestKind(
         kind.kind().name(),
         kind.kind().critical(),
-        valid ? recovery.getVerdict(kind.traffic()) : Verdict.INVALID,
+        valid ? recovery.getVerdict(kind) : Verdict.INVALID,
         valid ? recovery.getRecoverySeconds(kind.traffic()) : Double.NaN,
         counts.requests().sumAll(),
         counts.countAllLost(),

@@ -158,6 +158,11 @@ final class ProcessLoad implements LoadControl {
   }
 
   @Override
+  public void endMeasurementAt(long endNanos, Runnable onDecided) {
+    sendCommand(new GeneratorCommand.EndMeasurementAt(endNanos), onDecided);
+  }
+
+  @Override
   public void stopAt(long endNanos, Runnable onFinished) {
     end.complete(endNanos);
     sendCommand(new GeneratorCommand.StopAt(endNanos), onFinished);

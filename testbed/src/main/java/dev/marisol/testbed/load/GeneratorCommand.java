@@ -28,6 +28,9 @@ public sealed interface GeneratorCommand {
   record SetRate(double requestsPerSecond, long seed, long originNanos)
       implements GeneratorCommand {}
 
+  /** See {@link LoadGenerator#endMeasurementAt}. Confirmed when all of the period is decided. */
+  record EndMeasurementAt(long endNanos) implements GeneratorCommand {}
+
   /** See {@link LoadGenerator#stopAt}. Confirmed when no request is open. */
   record StopAt(long endNanos) implements GeneratorCommand {}
 

@@ -208,6 +208,8 @@ public final class GeneratorMain {
     } else if (command instanceof GeneratorCommand.SetRate change) {
       riders.liveRiders.setRate(change);
       confirm.run();
+    } else if (command instanceof GeneratorCommand.EndMeasurementAt end) {
+      generator.endMeasurementAt(end.endNanos(), confirm);
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
     } else {

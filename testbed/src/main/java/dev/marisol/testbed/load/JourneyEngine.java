@@ -39,6 +39,10 @@ final class JourneyEngine {
   private long wakeNanos = Long.MAX_VALUE;
 
   private long endNanos = Long.MAX_VALUE;
+  private long measuredEndNanos = Long.MAX_VALUE;
+
+  /** The journeys that started before {@link #measuredEndNanos} and have not ended. */
+  private int openMeasuredCount;
 
   JourneyEngine(
       EventLoop loop,
@@ -50,6 +54,7 @@ final class JourneyEngine {
     this.loop = loop;
     populations = arrivals.populations();
     schedule = arrivals.schedule();
+    openMeasuredCount = schedule.countRiders();
     this.script = script;
     this.sender = sender;
     this.history = history;
@@ -63,7 +68,19 @@ final class JourneyEngine {
 
   /** Sends the first request of a journey, which is due. */
   void startJourney(int population, Arrival start) {
-    sendRequest(populations.get(population).createRider(start));
+    RiderState rider = populations.get(population).createRider(start);
+    rider.isUnmeasured = start.timeNanos() >= measuredEndNanos;
+    openMeasuredCount += rider.isUnmeasured ? 0 : 1;
+    sendRequest(rider);
+  }
+
+  /** Ends the measured period {@code durationNanos} after the origin. Journeys go on starting. */
+  void endMeasurementAfter(long durationNanos) {
+    measuredEndNanos = durationNanos;
+  }
+
+  boolean hasOpenMeasuredJourneys() {
+    return openMeasuredCount > 0;
   }
 
   /** Sends no request that is due {@code durationNanos} after the origin, or later. */
@@ -188,6 +205,7 @@ final class JourneyEngine {
   }
 
   private void endJourney(RiderState rider, JourneyEnd reason, long nowNanos) {
+    openMeasuredCount -= rider.isUnmeasured ? 0 : 1;
     if (rider.hasStartRecord) {
       history.writeJourneyEnd(rider.journeyId, nowNanos, reason);
     }

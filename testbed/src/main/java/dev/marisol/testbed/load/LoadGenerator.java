@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The riders of one key partition, on a real or a simulated loop. A run calls {@link #warmUp} any
- * number of times, then {@link #startMeasuring}, {@link #stopAt} and {@link #readBack}. Methods and
- * callbacks run on the loop, and times are on its clock.
+ * number of times, then {@link #startMeasuring}, {@link #endMeasurementAt}, {@link #stopAt} and
+ * {@link #readBack}. Methods and callbacks run on the loop, and times are on its clock.
  */
 public final class LoadGenerator {
   private static final long CONDITION_POLL_NANOS = MILLISECONDS.toNanos(5);
@@ -151,6 +151,8 @@ public final class LoadGenerator {
       period.limitOpenRequests(MIN_OPEN_REQUEST_LIMIT + Math.round(loopRate * MAX_BACKLOG_SECONDS));
     }
     period.start(WARM_UP_CAPACITY_POLL_NANOS);
+    // The JIT must see arrivals on both sides of the end, or it would recompile at the real one.
+    period.endMeasurementAt(originNanos + warmUp.durationNanos() / 2);
     period.stopAt(
         originNanos + warmUp.durationNanos(),
         () -> {
@@ -191,6 +193,24 @@ public final class LoadGenerator {
     period.makeEndless(latencyListener);
     period.start(CAPACITY_POLL_NANOS);
     return period;
+  }
+
+  /**
+   * Ends the measured period at {@code endNanos}, and keeps the load running. Stopping it would end
+   * an overload, and the requests that are still open would then succeed.
+   *
+   * @param onDecided runs once every request and journey of the period has ended, or is too late
+   */
+  public void endMeasurementAt(long endNanos, Runnable onDecided) {
+    LoadPeriod period = getMeasuredPeriod();
+    period.endMeasurementAt(endNanos);
+    long deadlineNanos = endNanos + scenario.getMaxLoadTail().toNanos();
+    loop.schedule(
+        Math.max(0, endNanos - loop.nanoTime()),
+        () ->
+            runWhen(
+                () -> period.isMeasurementComplete() || loop.nanoTime() > deadlineNanos,
+                onDecided));
   }
 
   /** Ends the arrivals at {@code endNanos}. {@code onFinished} runs when no request is open. */

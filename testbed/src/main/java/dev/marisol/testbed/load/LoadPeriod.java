@@ -52,6 +52,7 @@ final class LoadPeriod {
   private long maxOpenRequestCount = Long.MAX_VALUE;
   private long skippedCount;
   private boolean keepsBookings = true;
+  private long measuredDurationNanos = Long.MAX_VALUE;
 
   LoadPeriod(
       Context context,
@@ -93,6 +94,20 @@ final class LoadPeriod {
     if (pollsCapacity) {
       poller.start(capacityPollIntervalNanos);
     }
+  }
+
+  /** Ends the measured period at {@code endNanos} on the loop's clock. The arrivals go on. */
+  void endMeasurementAt(long endNanos) {
+    measuredDurationNanos = endNanos - originNanos;
+    Arrays.stream(clients).forEach(client -> client.endMeasurementAfter(measuredDurationNanos));
+    engine.endMeasurementAfter(measuredDurationNanos);
+  }
+
+  /** Returns whether every request and journey of the measured period has been sent and ended. */
+  boolean isMeasurementComplete() {
+    return senders.stream().allMatch(sender -> sender.hasSentAllBefore(measuredDurationNanos))
+        && !engine.hasOpenMeasuredJourneys()
+        && Arrays.stream(clients).noneMatch(RiderClient::hasOpenMeasuredRequests);
   }
 
   /** Ends the arrivals at {@code endNanos} on the loop's clock, and then runs {@code onEnded}. */

@@ -55,6 +55,11 @@ final class OpenLoopSender {
     onEnded = callback;
   }
 
+  /** Returns whether every arrival before {@code timeNanos} after the origin has been sent. */
+  boolean hasSentAllBefore(long timeNanos) {
+    return (next != null ? next.timeNanos() : stream.getPositionNanos()) >= timeNanos;
+  }
+
   private void sendDueArrivals() {
     long elapsedNanos = loop.nanoTime() - originNanos;
     long horizonNanos = elapsedNanos + LOOKAHEAD_NANOS;

@@ -59,7 +59,12 @@ final class RiderClient {
   private @Nullable LongConsumer latencyListener;
   private boolean retrying = true;
   private long periodEndNanos = Long.MAX_VALUE;
+  private long measuredEndNanos = Long.MAX_VALUE;
   private int openRequestCount;
+
+  /** The open requests that arrived before {@link #measuredEndNanos}. */
+  private int openMeasuredCount;
+
   private int openAttemptCount;
   private long requestCount;
   private long answeredCount;
@@ -106,6 +111,15 @@ final class RiderClient {
     periodEndNanos = endNanos;
   }
 
+  /** Ends the measured period {@code durationNanos} after the origin. Requests go on arriving. */
+  void endMeasurementAfter(long durationNanos) {
+    measuredEndNanos = durationNanos;
+  }
+
+  boolean hasOpenMeasuredRequests() {
+    return openMeasuredCount > 0;
+  }
+
   /** Passes the latency in nanoseconds of each timely answer to {@code listener}. */
   void setLatencyListener(LongConsumer listener) {
     latencyListener = listener;
@@ -134,6 +148,7 @@ final class RiderClient {
     private final Arrival arrival;
     private final Message message;
     private final @Nullable RequestObserver observer;
+    private final boolean isMeasured;
     private int nextGateway;
     private int triedGatewayCount;
     private int attemptCount;
@@ -152,6 +167,8 @@ final class RiderClient {
       this.arrival = arrival;
       this.message = message;
       this.observer = observer;
+      isMeasured = arrival.timeNanos() < measuredEndNanos;
+      openMeasuredCount += isMeasured ? 1 : 0;
       nextGateway = routes.selectFirstGateway(arrival);
     }
 
@@ -341,6 +358,7 @@ final class RiderClient {
         }
         if (last) {
           openRequestCount--;
+          openMeasuredCount -= isMeasured ? 1 : 0;
         } else {
           endedAttempt = this;
         }

@@ -41,6 +41,7 @@ final class RiderSchedule {
   private static final int COUNTER_MASK = (1 << 15) - 1;
   private static final long SINGLE_BOOKING_FLAG = 1L << 60;
   private static final long START_RECORD_FLAG = 1L << 61;
+  private static final long UNMEASURED_FLAG = 1L << 62;
 
   private static final class Page {
     final long[] values = new long[PAGE_ROW_COUNT * VALUE_COUNT];
@@ -69,6 +70,10 @@ final class RiderSchedule {
   /** Returns the number of rows that exist, which is the highest number that was ever in use. */
   int countAllocatedRows() {
     return allocatedRowCount;
+  }
+
+  int countRiders() {
+    return usedRowCount + imminentRiders.size();
   }
 
   /** Adds {@code rider}, which the caller must no longer change. */
@@ -157,7 +162,8 @@ final class RiderSchedule {
             | (long) rider.sentCount << SENT_COUNT_SHIFT
             | (long) rider.refreshCount << REFRESH_COUNT_SHIFT
             | (rider.isSingleBooking ? SINGLE_BOOKING_FLAG : 0)
-            | (rider.hasStartRecord ? START_RECORD_FLAG : 0);
+            | (rider.hasStartRecord ? START_RECORD_FLAG : 0)
+            | (rider.isUnmeasured ? UNMEASURED_FLAG : 0);
     // A store of a reference makes the collector scan that part of the page, so equal ones are
     // skipped. All riders of the chain have the same session.
     if (page.sessions[row % PAGE_ROW_COUNT] != rider.session) {
@@ -184,6 +190,7 @@ final class RiderSchedule {
     rider.refreshCount = (int) (counters >> REFRESH_COUNT_SHIFT) & COUNTER_MASK;
     rider.isSingleBooking = (counters & SINGLE_BOOKING_FLAG) != 0;
     rider.hasStartRecord = (counters & START_RECORD_FLAG) != 0;
+    rider.isUnmeasured = (counters & UNMEASURED_FLAG) != 0;
     rider.session = page.sessions[row % PAGE_ROW_COUNT];
     rider.ticket = page.tickets[row % PAGE_ROW_COUNT];
     if (rider.ticket != null) {

@@ -35,6 +35,9 @@ final class RiderState {
   /** Whether the history has the journey, which it does from its first request after time zero. */
   boolean hasStartRecord;
 
+  /** Whether the journey started after the measured period, and so only keeps up the load. */
+  boolean isUnmeasured;
+
   /** Null until the first request. */
   JourneyScript.@Nullable Session session;
 

@@ -21,6 +21,12 @@ public interface LoadControl {
   /** Returns the latest counts, summed over the generators of this host. */
   LoadCounts getCounts();
 
+  /**
+   * Ends the measured period at {@code endNanos}, and keeps the load running. {@code onDecided}
+   * runs when no request or journey of that period can still succeed or fail.
+   */
+  void endMeasurementAt(long endNanos, Runnable onDecided);
+
   /** Ends the arrivals at {@code endNanos}; {@code onFinished} runs when no attempt is open. */
   void stopAt(long endNanos, Runnable onFinished);
 

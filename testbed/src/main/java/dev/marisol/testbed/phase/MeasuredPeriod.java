@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
@@ -71,6 +72,7 @@ final class MeasuredPeriod {
     context
         .recorder()
         .recordEvent(time -> RunDescriptions.describeScenario(time, scenario, controls));
+    context.recorder().recordEvent(time -> RunDescriptions.describeWorkload(time, scenario));
     context.load().startMeasuring(originNanos);
     CompletableFuture<Duration> triggerEnd =
         waitForEnd(
@@ -91,15 +93,29 @@ final class MeasuredPeriod {
               progress.stopAt(endNanos);
               return Futures.limitTime(
                       context.loop(),
-                      duration.plus(RunSequence.getStepTimeout(scenario)),
+                      duration
+                          .plus(scenario.getMaxLoadTail())
+                          .plus(RunSequence.getStepTimeout(scenario)),
                       "the measured period",
-                      Futures.call(onFinished -> context.load().stopAt(endNanos, onFinished)))
-                  // A host without generators finishes at once, and must not yet speed its nodes up
-                  // for the drain.
-                  .thenCompose(
-                      finished ->
-                          Futures.sleep(context.loop(), endNanos - context.loop().nanoTime()))
-                  .thenApply(ended -> endNanos);
+                      finishLoad(endNanos))
+                  .thenApply(finished -> endNanos);
+            });
+  }
+
+  /**
+   * Keeps the load of all hosts running past {@code endNanos}, until each has decided every request
+   * and journey of the measured period. Completes when no request of this host is open.
+   */
+  private CompletableFuture<Void> finishLoad(long endNanos) {
+    return Futures.call(onDecided -> context.load().endMeasurementAt(endNanos, onDecided))
+        // A host without generators has decided at once.
+        .thenCompose(decided -> Futures.sleep(context.loop(), endNanos - context.loop().nanoTime()))
+        .thenCompose(ended -> context.hosts().waitForHosts("decided"))
+        .thenCompose(
+            agreed -> {
+              context.recorder().recordEvent(Event.LoadStopped::new);
+              return Futures.call(
+                  onFinished -> context.load().stopAt(context.loop().nanoTime(), onFinished));
             });
   }
 

@@ -10,6 +10,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Journey;
+import dev.marisol.testbed.scenario.JudgedTraffic;
 import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.RateProfile;
@@ -95,6 +96,14 @@ public final class RunDescriptions {
         riders.stream().anyMatch(Scenario.Rider::cooperative)
             && controls.hasCooperativeRiders()
             && controls.hasRiderFailover());
+  }
+
+  /** Lists the kinds and populations that must have a sample before the run can be recovered. */
+  static Event describeWorkload(long timeNanos, Scenario scenario) {
+    return new Event.WorkloadDescribed(
+        timeNanos,
+        List.copyOf(JudgedTraffic.computeKindShares(scenario).keySet()),
+        JudgedTraffic.listPopulations(scenario).stream().map(Population::name).toList());
   }
 
   private static RunDescription.Population describePopulation(

@@ -45,6 +45,19 @@ public record Population(
     return journey == null ? 0 : startRate * journey.getMeanDuration().toNanos() / 1e9;
   }
 
+  /**
+   * Returns the longest time from a rider's start to its last answer, if it uses every refresh,
+   * each request takes its whole timeout, and it never enters a waiting room.
+   */
+  public Duration getMaxTimelyDuration() {
+    Duration timeout = rider.calls().timeout();
+    Duration maxRefreshDelay = refreshDelay.multipliedBy(3).dividedBy(2);
+    return timeout
+        .plus(maxRefreshDelay.plus(timeout).multipliedBy(refreshCount))
+        .multipliedBy(countRequestsPerStart())
+        .plus(journey == null ? Duration.ZERO : journey.getMaxDuration());
+  }
+
   /** Returns the identity of a client, which is positive and belongs to no other population. */
   public long getClientId(long clientIndex) {
     return 1 + clientIndex * MAX_COUNT + index;

@@ -248,11 +248,11 @@ public record Scenario(
     return Collections.max(List.of(duration, windowStart.plus(recoveryWindow).plus(FINAL_PERIOD)));
   }
 
-  /** Returns how long the rate at {@code time} takes for enough reads, and for enough bookings. */
+  /** Returns how long the rate at {@code time} takes for a sample of each kind and population. */
   private Stream<Duration> streamSamplePeriods(Duration time) {
     double rate = service == null ? workload.rateProfile().getRate(time.toNanos()) : 0;
-    return Stream.of(workload.bookingShare(), 1 - workload.bookingShare())
-        .map(share -> rate * share)
+    return JudgedTraffic.streamSampleShares(this)
+        .mapToObj(share -> rate * share)
         .filter(
             classRate ->
                 classRate * MAX_EXTENSION.toSeconds() >= RecoveryCheck.MIN_KIND_REQUEST_COUNT)
@@ -261,6 +261,17 @@ public record Scenario(
                 Math.min(
                     MAX_EXTENSION.toSeconds(), (long) Math.ceil(EXPECTED_SAMPLE_SIZE / classRate)))
         .map(Duration::ofSeconds);
+  }
+
+  /**
+   * Returns the longest time for which the load goes on after the measured period. Every request
+   * and journey of that period that has not ended by then is lost.
+   */
+  public Duration getMaxLoadTail() {
+    return workload.populations().stream()
+        .map(Population::getMaxTimelyDuration)
+        .max(Comparator.naturalOrder())
+        .orElse(rider.calls().timeout());
   }
 
   /** Returns how long after the start of the recovery window the chain can still relapse. */

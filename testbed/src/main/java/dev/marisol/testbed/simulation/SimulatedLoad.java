@@ -77,6 +77,12 @@ final class SimulatedLoad implements LoadControl {
   }
 
   @Override
+  public void endMeasurementAt(long endNanos, Runnable onDecided) {
+    riderLoop.execute(
+        () -> generator.endMeasurementAt(endNanos + clockOffsetNanos, bindToRunner(onDecided)));
+  }
+
+  @Override
   public void stopAt(long endNanos, Runnable onFinished) {
     Runnable onLastRequestEnded =
         () -> {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 
 class RunSequenceTest {
   private static final int LEADER = 3;
+  private static final long TAIL_NANOS = SECONDS.toNanos(30);
 
   private final SimulatedWorld world = new SimulatedWorld(1, 0);
   private final EventLoop loop = world.getLoop();
@@ -38,7 +39,8 @@ class RunSequenceTest {
   private long leaderTerm = 1;
   private long queueEmptyNanos;
   private boolean hasGenerators = true;
-  private long stopCommandNanos;
+  private long endCommandNanos;
+  private long stopNanos;
   private long readBackNanos;
 
   @Test
@@ -90,7 +92,15 @@ class RunSequenceTest {
     hasGenerators = false;
     runScenario("").join();
 
-    assertThat(readBackNanos - stopCommandNanos).isGreaterThan(SECONDS.toNanos(79));
+    assertThat(readBackNanos - endCommandNanos).isGreaterThan(SECONDS.toNanos(79));
+  }
+
+  @Test
+  void stopsTheLoadOnlyOnceTheMeasuredPeriodIsDecided() {
+    runScenario("").join();
+
+    long originNanos = loop.nanoTime() - recorder.getElapsedNanos();
+    assertThat(stopNanos - originNanos).isEqualTo(getEndNanos() + TAIL_NANOS);
   }
 
   @Test
@@ -173,9 +183,15 @@ class RunSequenceTest {
     }
 
     @Override
+    public void endMeasurementAt(long endNanos, Runnable onDecided) {
+      endCommandNanos = loop.nanoTime();
+      loop.schedule(hasGenerators ? endNanos + TAIL_NANOS - loop.nanoTime() : 0, onDecided);
+    }
+
+    @Override
     public void stopAt(long endNanos, Runnable onFinished) {
       cluster.operations.add("stop");
-      stopCommandNanos = loop.nanoTime();
+      stopNanos = endNanos;
       if (!hasGenerators) {
         onFinished.run();
         return;

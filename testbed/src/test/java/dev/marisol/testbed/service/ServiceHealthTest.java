@@ -321,6 +321,11 @@ class ServiceHealthTest {
           }
 
           @Override
+          public void endMeasurementAt(long endNanos, Runnable onDecided) {
+            onDecided.run();
+          }
+
+          @Override
           public void stopAt(long endNanos, Runnable onFinished) {
             onFinished.run();
           }

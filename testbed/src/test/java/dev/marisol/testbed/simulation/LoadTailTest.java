@@ -1,0 +1,124 @@
+package dev.marisol.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.PopulationResult;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A verdict rests only on requests and journeys that were decided under load, and on a sample. */
+class LoadTailTest {
+  private static final String CHAIN =
+      """
+      topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+      duration: 1s
+      """;
+
+  /** The riders' retries sustain the overload, and would all succeed once the arrivals stop. */
+  private static final String RETRY_COLLAPSE =
+      """
+      inventory: {trains: 60, days: 20, seats: 8000}
+      workload: {rate: 160, booking_share: 1}
+      rider: {timeout: 30s, retries: 3, backoff: {initial: 3s, multiplier: 2, max: 20s, jitter: none}}
+      gateway: {retries: 0}
+      booking: {retries: 0}
+      store: {capacity: 400, queue_timeout: 1s}
+      recovery_window: 30s
+      faults: [{at: 5s, type: slowdown, target: store, factor: 10, duration: 12s}]
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void endOfTheLoadDoesNotEndACollapse() throws Exception {
+    RunResult result = simulate(RETRY_COLLAPSE, "off");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.COLLAPSED);
+    assertThat(result.timeline().get(result.timeline().size() - 1).get(Figure.GOODPUT))
+        .isLessThan(0.5);
+  }
+
+  @Test
+  void countsTheSameRequestsHoweverLongTheTailIs() throws Exception {
+    assertThat(simulate(RETRY_COLLAPSE, "off").loss().requestCount())
+        .isEqualTo(simulate(RETRY_COLLAPSE, "on").loss().requestCount());
+  }
+
+  @Test
+  void followsEveryJourneyToItsEnd() throws Exception {
+    RunResult result =
+        simulate(
+            """
+            workload: {rate: 100}
+            recovery_window: 2s
+            populations: [{name: people, share: 1, journey: buy}]
+            journeys: {buy: [{request: availability, think_time: 14s}, {request: booking}]}
+            """,
+            "off");
+
+    PopulationResult people = result.populations().get(0);
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(people.finishedJourneys()).isEqualTo(people.journeyCount());
+    assertThat(people.seatsSold()).isEqualTo(result.countSeatsSold());
+  }
+
+  @Test
+  void needsASampleOfAStepThatNoJourneyReaches() throws Exception {
+    RunResult result =
+        simulate(
+            """
+            inventory: {trains: 1, days: 1, seats: 1}
+            workload: {rate: 100}
+            recovery_window: 2s
+            populations: [{name: people, share: 1, journey: buy}]
+            journeys: {buy: [{request: booking, repeat: 2}, {request: availability}]}
+            """,
+            "on");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
+    assertThat(result.invalidReasons())
+        .anyMatch(reason -> reason.contains("step 2 ('availability')"));
+  }
+
+  @Test
+  void needsASampleOfBookingsThatNeverArrive() throws Exception {
+    RunResult result =
+        simulate("workload: {rate: 50, booking_share: 1.0e-9}\nrecovery_window: 2s", "on");
+
+    assertThat(result.invalidReasons())
+        .singleElement()
+        .asString()
+        .startsWith("bookings are too rare");
+  }
+
+  @Test
+  void needsASampleOfAPopulationUnlessItHasNoShare() throws Exception {
+    String yaml =
+        """
+        workload: {rate: 100, booking_share: 0}
+        recovery_window: 2s
+        populations: [{name: people, share: 1}, {name: agents, share: %s}]
+        """;
+
+    assertThat(simulate(yaml.formatted("1.0e-9"), "on").verdict()).isEqualTo(Verdict.INVALID);
+    RunResult withoutAgents = simulate(yaml.formatted("0"), "on");
+    assertThat(withoutAgents.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(withoutAgents.populations())
+        .extracting(PopulationResult::verdict)
+        .containsExactly(Verdict.RECOVERED, Verdict.INVALID);
+  }
+
+  private RunResult simulate(String keys, String controls) throws Exception {
+    return SmallScenarios.simulateAndCheck(
+        ScenarioDocument.parse(CHAIN + keys, "test").resolve(),
+        controls,
+        Files.createTempDirectory(directory, "run"),
+        SimulationHooks.NONE);
+  }
+}
