@@ -118,6 +118,9 @@ public final class RunChecker {
       invalidReasons.addAll(service.findRejectedCredentials(recovery));
       invalidReasons.addAll(recovery.findProblems());
     }
+    if (invalidReasons.isEmpty()) {
+      invalidReasons.addAll(CpuMarginCheck.findProblems(events, recovery.getVerdict()));
+    }
     List<Event.RunFailed> failures = events.findEvents(Event.RunFailed.class);
     if (!failures.isEmpty()) {
       // Everything else that the record lacks follows from this, and so do the failures of other
@@ -160,15 +163,9 @@ public final class RunChecker {
       promises.put(Promise.AMPLIFICATION, amplification.createResult().prefixSummary(scope));
     }
     if (valid) {
-      // Such a run has no verdict, but its record still shows which promises it broke.
-      invalidReasons = CpuMarginCheck.findProblems(events, recovery.getVerdict());
-      valid = invalidReasons.isEmpty();
-    } else {
-      promises.replaceAll((promise, result) -> promise.isSafety() ? result : markUnknown(result));
-    }
-    if (valid) {
       promises.put(Promise.RECOVERY, recovery.createResult());
     } else {
+      promises.replaceAll((promise, result) -> promise.isSafety() ? result : markUnknown(result));
       promises.put(
           Promise.RECOVERY, new PromiseResult(PromiseStatus.UNKNOWN, "The run is invalid."));
     }

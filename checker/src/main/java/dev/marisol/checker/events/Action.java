@@ -2,6 +2,7 @@ package dev.marisol.checker.events;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,17 @@ public record Action(
         ends.size() < starts.size()
             ? Fault.NOT_REMOVED
             : ends.stream().mapToLong(Event::timeNanos).reduce(startNanos, Math::max));
+  }
+
+  /**
+   * Returns the first of {@code actions} that can be a response to {@code trigger}, or else the
+   * first of all. {@code actions} are ordered by their start.
+   */
+  public static Optional<Action> findFirstResponse(List<Action> actions, Interval trigger) {
+    return actions.stream()
+        .filter(action -> action.startNanos() >= trigger.startNanos())
+        .findFirst()
+        .or(() -> actions.stream().findFirst());
   }
 
   /** Returns the fault that has the same effect on {@link #restartedNodes}. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param invalidReasons why the verdict is {@code INVALID}; otherwise empty
  * @param recoverySeconds time from the trigger's end to recovery; NaN unless the run recovered
  * @param outageSeconds the same from the trigger's start; 0 if goodput never fell under 90%
- * @param actionRecoverySeconds the same from the first action; NaN without one
+ * @param actionRecoverySeconds the same from the first action after the trigger began; NaN without
+ *     one
  * @param collapsedShards the shards that lost most reads or bookings after the recovery window
  * @param warnings what may make the run test less than its scenario intends
  * @param minLoss null for a user's service, an incomplete record, or a run from before 0.3.0
@@ -81,6 +82,19 @@ public record RunResult(
 
   public long countWelcomeRequests() {
     return loss.requestCount() - sumPopulations(true, PopulationResult::requestCount);
+  }
+
+  /**
+   * Returns the least possible loss of the riders that are not unwelcome, or null without a bound.
+   * Controls can reach {@link #minLoss} by losing every request of the others first.
+   */
+  public @Nullable MinLoss findWelcomeMinLoss() {
+    long unwelcomeCount = sumPopulations(true, PopulationResult::requestCount);
+    return minLoss == null
+        ? null
+        : new MinLoss(
+            Math.max(0, minLoss.lostRequests() - unwelcomeCount),
+            Math.max(0, minLoss.lostBookings() - unwelcomeCount));
   }
 
   /** Returns the journeys of the populations that are not unwelcome. */

@@ -1,5 +1,6 @@
 package dev.marisol.checker.verdict;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
@@ -246,11 +247,11 @@ public final class RecoveryCheck {
     return measureSecondsFrom(events.getTrigger().startNanos());
   }
 
-  /** Returns the time from the first action to recovery, or NaN without either. */
+  /** Returns the time from the first action after the trigger began to recovery, or NaN. */
   public double getActionRecoverySeconds() {
-    return events.actions().isEmpty()
-        ? Double.NaN
-        : measureSecondsFrom(events.actions().get(0).startNanos());
+    return Action.findFirstResponse(events.actions(), events.getTrigger())
+        .map(action -> measureSecondsFrom(action.startNanos()))
+        .orElse(Double.NaN);
   }
 
   private double measureSecondsFrom(long fromNanos) {
@@ -264,25 +265,36 @@ public final class RecoveryCheck {
   }
 
   /**
-   * Returns the time from which {@code shed_latency} and {@code amplification} apply: 0, or, if
-   * actions rescued a failing chain, the end of its first recovered second. Controls that stay the
-   * same answer for the whole run, whatever an operator does.
+   * Returns the time from which {@code shed_latency} and {@code amplification} apply: 0, or, if a
+   * rescue found the chain failing, the end of the first recovered second after it. A later
+   * incident earns no waiver.
    */
   public long getPromiseStartNanos() {
-    String controls = events.run().controls();
-    boolean keepsControls =
-        !controls.equals("off")
-            && events.actions().stream()
-                .allMatch(
-                    action -> action.controls() == null || action.controls().equals(controls));
-    if (keepsControls || events.actions().isEmpty() || recoveryNanos.isEmpty()) {
+    Optional<Action> rescue = findRescue();
+    if (rescue.isEmpty() || recoveryNanos.isEmpty()) {
       return 0;
     }
-    long actionNanos = events.actions().get(0).startNanos();
+    long rescueNanos = rescue.get().startNanos();
     // The action itself may answer the requests of the last rider timeout before it.
-    return recoveryTime.isHealthyBefore(actionNanos - events.run().riderTimeoutNanos())
+    return recoveryTime.isHealthyBefore(rescueNanos - events.run().riderTimeoutNanos())
         ? 0
-        : findRecoveryFrom(actionNanos) + Nanos.SECOND;
+        : recoveryTime.findFirstHealthySecond(rescueNanos, findRecoveryFrom(rescueNanos))
+            + Nanos.SECOND;
+  }
+
+  /**
+   * Returns the first switch to other controls, or the first response in a run without controls.
+   * Controls that stay the same answer for the whole run, whatever an operator does.
+   */
+  private Optional<Action> findRescue() {
+    String controls = events.run().controls();
+    return events.actions().stream()
+        .filter(action -> action.controls() != null && !action.controls().equals(controls))
+        .findFirst()
+        .or(
+            () ->
+                Action.findFirstResponse(events.actions(), events.getTrigger())
+                    .filter(action -> controls.equals("off")));
   }
 
   public PromiseResult createResult() {
@@ -377,32 +389,46 @@ public final class RecoveryCheck {
         return Optional.of("A kill removed the majority of shard " + shard + ".");
       }
     }
-    for (RunDescription.TierSettings settings : run.tiers()) {
-      Tier tier = settings.tier();
-      List<Integer> nodes =
-          events.samples().getPresence().filterPresent(run.findNodes(tier), events.endNanos());
-      // The capacity is that of the initial nodes, so added nodes can make the share exceed 1.
-      double share =
-          tier == Tier.STORE
-              ? getSurvivingShare(nodes, killed)
-              : (double) nodes.stream().filter(node -> !killed.contains(node)).count()
-                  / run.countGroups(tier);
-      var load =
-          tier == Tier.CACHE ? offered.traffic().getReads() : offered.traffic().getRequests();
-      double rate =
-          offered.getRatioToSent(afterTrigger)
-              * (double) load.requests().sumInterval(afterTrigger)
-              / afterTrigger.getLengthSeconds();
-      boolean limited = tier != Tier.STORE && share < 1 && settings.capacity() > 0;
-      if (share == 0 || (limited && settings.capacity() * share < rate)) {
-        return Optional.of(
-            "%s left the %s tier with less capacity than the load needs."
-                .formatted(
-                    nodes.stream().anyMatch(killed::contains) ? "A kill" : "Scaling",
-                    tier.name().toLowerCase(Locale.ROOT)));
-      }
+    return run.tiers().stream()
+        .filter(settings -> isStarvedByKills(settings, killed, afterTrigger))
+        .findFirst()
+        .map(
+            settings ->
+                "A kill left the %s tier with less capacity than the load needs."
+                    .formatted(settings.tier().name().toLowerCase(Locale.ROOT)));
+  }
+
+  /**
+   * Returns whether the load exceeds what is left of a tier, and kills are the reason. They are not
+   * if the load exceeds the tier with the killed nodes, and fits it with those that scaling
+   * removed.
+   */
+  private boolean isStarvedByKills(
+      RunDescription.TierSettings settings, Set<Integer> killed, Interval period) {
+    Tier tier = settings.tier();
+    List<Integer> nodes = events.run().findNodes(tier);
+    if (tier == Tier.STORE || nodes.stream().noneMatch(killed::contains)) {
+      return false;
     }
-    return Optional.empty();
+    RequestCounts load =
+        tier == Tier.CACHE ? offered.traffic().getReads() : offered.traffic().getRequests();
+    double rate =
+        offered.getRatioToSent(period)
+            * (double) load.requests().sumInterval(period)
+            / period.getLengthSeconds();
+    // The capacity is that of the initial nodes, and 0 if only the CPU limits the tier.
+    int initialCount = events.run().countGroups(tier);
+    double neededCount =
+        settings.capacity() > 0
+            ? Math.max(1, Math.min(initialCount, initialCount * rate / settings.capacity()))
+            : 1;
+    List<Integer> present = events.samples().getPresence().filterPresent(nodes, events.endNanos());
+    long killedCount = nodes.stream().filter(killed::contains).count();
+    long runningCount = present.stream().filter(node -> !killed.contains(node)).count();
+    long scaledInCount = Math.max(0, initialCount - killedCount - runningCount);
+    return runningCount < neededCount
+        && (runningCount + killedCount >= neededCount
+            || runningCount + scaledInCount < neededCount);
   }
 
   private static double getSurvivingShare(List<Integer> nodes, Set<Integer> killed) {

@@ -78,14 +78,32 @@ final class RecoveryTime {
             .max();
   }
 
+  /**
+   * Returns the start of the first second from {@code fromNanos} on in which goodput was at its
+   * recovered level, or {@code latestNanos} if that is earlier. Its first bin must be healthy too,
+   * since a second passes although it begins with the last 100 ms of an outage.
+   */
+  long findFirstHealthySecond(long fromNanos, long latestNanos) {
+    for (int bin = toNextBin(fromNanos); bin * BinnedCounter.BIN_NANOS < latestNanos; bin++) {
+      if (isHealthy(toInterval(bin, bin + 1))
+          && isHealthy(toInterval(bin, bin + MIN_WINDOW_BINS))) {
+        return bin * BinnedCounter.BIN_NANOS;
+      }
+    }
+    return latestNanos;
+  }
+
   /** Returns whether goodput was at its recovered level in the second before {@code timeNanos}. */
   boolean isHealthyBefore(long timeNanos) {
-    Interval second = Interval.createEndingAt(timeNanos, Nanos.SECOND);
+    return isHealthy(Interval.createEndingAt(timeNanos, Nanos.SECOND));
+  }
+
+  private boolean isHealthy(Interval period) {
     return Stream.of(traffic.getReads(), traffic.getBookings())
             .noneMatch(
-                counts -> counts.getGoodput(second) < RECOVERED_SHARE * getPreTriggerLevel(counts))
+                counts -> counts.getGoodput(period) < RECOVERED_SHARE * getPreTriggerLevel(counts))
         && IntStream.range(0, shards.getShardCount())
-            .noneMatch(shard -> shards.isCollapsed(shard, second));
+            .noneMatch(shard -> shards.isCollapsed(shard, period));
   }
 
   /**

@@ -2,12 +2,17 @@ package dev.marisol.checker.verdict;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.samples.NodePresence;
 import dev.marisol.checker.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Finds the conditions of the hosts, faults and pre-trigger period that make a run invalid.
@@ -15,7 +20,7 @@ import java.util.Locale;
  * <p>The goodput before the trigger must be at least 99%, and 90% for each population. A host must
  * have 128 MiB available, and its CPU must not be 97% busy for 5 s outside its {@code external}
  * faults and outages. A node may die unplanned only with its host. Every fault and action must have
- * started, and its end must be confirmed.
+ * started, and its end must be confirmed. Each node that a fault names must be part of the chain.
  */
 public final class ValidityCheck {
   /** The start of each reason that is about the goodput before the trigger. */
@@ -74,6 +79,13 @@ public final class ValidityCheck {
       if (fault.endNanos() == Fault.NOT_REMOVED) {
         problems.add("the fault '" + fault.getLabel() + "' was not confirmed removed");
       }
+      findAbsentTarget(fault)
+          .ifPresent(
+              name ->
+                  problems.add(
+                      "the fault '%s' at %s did not happen, since %s had no process"
+                          .formatted(
+                              fault.getLabel(), Nanos.formatTime(fault.startNanos()), name)));
     }
     long endedCount =
         events.actions().stream().filter(action -> action.endNanos() != Fault.NOT_REMOVED).count();
@@ -82,6 +94,33 @@ public final class ValidityCheck {
           "only %d of %d actions were confirmed".formatted(endedCount, events.run().actionCount()));
     }
     return problems.size() == problemCount;
+  }
+
+  /**
+   * Returns a node that {@code fault} names, and that scaling kept away for all of its duration.
+   */
+  private Optional<String> findAbsentTarget(Fault fault) {
+    List<String> names = List.of(fault.target().split(",", -1));
+    List<RunDescription.Node> nodes = events.run().nodes();
+    NodePresence presence = events.samples().getPresence();
+    return IntStream.range(0, nodes.size())
+        .filter(node -> names.contains(nodes.get(node).name()))
+        .filter(node -> !presence.isPresent(node, fault.startNanos(), fault.endNanos()))
+        .filter(node -> !isDrained(node, fault))
+        .mapToObj(node -> nodes.get(node).name())
+        .findFirst();
+  }
+
+  /** Returns whether a drain stopped {@code node}, which is then absent but part of the chain. */
+  private boolean isDrained(int node, Fault fault) {
+    return events.faults().stream()
+        .anyMatch(
+            drain ->
+                drain.type() == FaultType.DRAIN
+                    && !drain.equals(fault)
+                    && drain.nodes().contains(node)
+                    && drain.overlaps(fault.startNanos(), fault.endNanos())
+                    && events.samples().getPresence().isPresent(node, 0, drain.startNanos()));
   }
 
   private void checkPeriodAfterRecoveryWindow(Traffic traffic) {

@@ -20,10 +20,10 @@ public final class ControlParameters {
   static final String BURST_COUNT = "fairness.burst";
 
   /**
-   * The parameters that {@code edge-cache} has replaced. Stored scenarios may have them, so they
-   * are accepted, and have no effect.
+   * The parameters that {@code edge-cache} has replaced. They have no effect. The commands refuse
+   * them in a scenario file, but a backup's scenario that has them still opens.
    */
-  private static final List<String> REPLACED_KEYS =
+  public static final List<String> REPLACED_KEYS =
       List.of("near_cache.gateway_share", "failover.gateway_cache");
 
   private ControlParameters() {}

@@ -62,7 +62,7 @@ public record IncidentBatch(
       return IncidentRow.fromRun(RunChecker.checkRun(List.of(runDirectory)));
     } catch (SimulationException crash) {
       out.printf("  Seed %d crashed: %s%n", incident.seed(), crash.getMessage());
-      return new IncidentRow(incident.seed(), IncidentRow.CRASH, List.of(), Map.of());
+      return new IncidentRow(incident.seed(), IncidentRow.CRASH, List.of(), List.of(), Map.of());
     } finally {
       PathUtils.deleteDirectory(runDirectory);
     }

@@ -27,10 +27,17 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  *
  * @param verdict as in {@code result.json}, or {@value #CRASH}
  * @param brokenPromises their names, as in {@code result.json}
+ * @param unknownPromises the same; a file of 0.5.0 or earlier does not have them
  */
 public record IncidentRow(
-    long seed, String verdict, List<String> brokenPromises, Map<Count, Long> counts) {
+    long seed,
+    String verdict,
+    List<String> brokenPromises,
+    List<String> unknownPromises,
+    Map<Count, Long> counts) {
   static final String CRASH = "crash";
+
+  private static final String UNKNOWN_COLUMN = "unknown_promises";
 
   /** The numeric columns, which have the names and meanings of {@code result.json}. */
   public enum Count {
@@ -45,21 +52,28 @@ public record IncidentRow(
 
   static IncidentRow fromRun(RunResult run) {
     RunResult.MinLoss minLoss =
-        Objects.requireNonNullElse(run.minLoss(), new RunResult.MinLoss(0, 0));
+        Objects.requireNonNullElse(run.findWelcomeMinLoss(), new RunResult.MinLoss(0, 0));
     Map<Count, Long> counts = new EnumMap<>(Count.class);
-    counts.put(Count.REQUESTS, run.loss().requestCount());
-    counts.put(Count.LOST_REQUESTS, run.loss().lostRequests());
-    counts.put(Count.LOST_BOOKINGS, run.loss().lostBookings());
+    counts.put(Count.REQUESTS, run.countWelcomeRequests());
+    counts.put(Count.LOST_REQUESTS, run.countWelcomeLostRequests());
+    counts.put(Count.LOST_BOOKINGS, run.countWelcomeLostBookings());
     counts.put(Count.MIN_LOST_REQUESTS, minLoss.lostRequests());
     counts.put(Count.MIN_LOST_BOOKINGS, minLoss.lostBookings());
     counts.put(Count.SLOW_LOST_REQUESTS, run.loss().slowLostRequests());
     counts.put(Count.LATE_FAILURES, run.refusals().lateFailures());
-    List<String> brokenPromises =
-        Arrays.stream(Promise.values())
-            .filter(promise -> run.getPromise(promise).status() == PromiseStatus.FAIL)
-            .map(IncidentRow::formatName)
-            .toList();
-    return new IncidentRow(run.run().seed(), formatName(run.verdict()), brokenPromises, counts);
+    return new IncidentRow(
+        run.run().seed(),
+        formatName(run.verdict()),
+        listPromises(run, PromiseStatus.FAIL),
+        listPromises(run, PromiseStatus.UNKNOWN),
+        counts);
+  }
+
+  private static List<String> listPromises(RunResult run, PromiseStatus status) {
+    return Arrays.stream(Promise.values())
+        .filter(promise -> run.getPromise(promise).status() == status)
+        .map(IncidentRow::formatName)
+        .toList();
   }
 
   long getCount(Count count) {
@@ -72,6 +86,11 @@ public record IncidentRow(
         || Arrays.stream(Promise.values()).filter(Promise::isSafety).anyMatch(this::breaksPromise);
   }
 
+  public boolean hasUnknownSafety() {
+    return Arrays.stream(Promise.values())
+        .anyMatch(promise -> promise.isSafety() && unknownPromises.contains(formatName(promise)));
+  }
+
   boolean breaksPromise(Promise promise) {
     return brokenPromises.contains(formatName(promise));
   }
@@ -79,12 +98,14 @@ public record IncidentRow(
   static String formatHeader() {
     List<String> names = new ArrayList<>(List.of("seed", "verdict", "broken_promises"));
     Arrays.stream(Count.values()).map(IncidentRow::formatName).forEach(names::add);
+    names.add(UNKNOWN_COLUMN);
     return String.join(",", names);
   }
 
   String formatLine() {
     List<Object> values = new ArrayList<>(List.of(seed, verdict, String.join(" ", brokenPromises)));
     Arrays.stream(Count.values()).map(this::getCount).forEach(values::add);
+    values.add(String.join(" ", unknownPromises));
     return StringUtils.join(values, ',');
   }
 
@@ -100,7 +121,12 @@ public record IncidentRow(
         }
         long seed = Long.parseLong(line.get("seed"));
         List<String> brokenPromises = List.of(StringUtils.split(line.get("broken_promises")));
-        rows.put(seed, new IncidentRow(seed, line.get("verdict"), brokenPromises, counts));
+        List<String> unknownPromises =
+            List.of(
+                StringUtils.split(line.isMapped(UNKNOWN_COLUMN) ? line.get(UNKNOWN_COLUMN) : ""));
+        rows.put(
+            seed,
+            new IncidentRow(seed, line.get("verdict"), brokenPromises, unknownPromises, counts));
       }
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       throw new ScenarioException(

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Reads the runs of every {@code result.json} in directory trees. */
 public final class ResultReader {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_DEPTH = 8;
   private static final List<String> KEYS_SINCE_0_3_0 =
       List.of("slow_lost_requests", "max_p99_latency_ms");
@@ -81,6 +81,9 @@ public final class ResultReader {
         if (run instanceof ObjectNode entry) {
           KEYS_SINCE_0_3_0.forEach(key -> entry.putIfAbsent(key, entry.nullNode()));
           entry.put("omits_unanswered", version == 1 && entry.path("lost_requests").asLong(1) > 0);
+          if (version < 3) {
+            subtractUnwelcomeLosses(entry);
+          }
           if (entry.path("variant").isTextual()) {
             entry.put(
                 "scenario", entry.path("scenario").asText() + ": " + entry.get("variant").asText());
@@ -90,6 +93,17 @@ public final class ResultReader {
       return List.of(MAPPER.treeToValue(root.get("runs"), RunRecord[].class));
     } catch (JacksonException e) {
       throw new HistoryFormatException(file + " is malformed: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Before version 3, the losses of a run included those of its unwelcome populations. */
+  private static void subtractUnwelcomeLosses(ObjectNode run) {
+    for (JsonNode population : run.path("populations")) {
+      if (population.path("unwelcome").asBoolean()) {
+        for (String key : List.of("lost_requests", "lost_bookings")) {
+          run.put(key, run.path(key).asLong() - population.path(key).asLong());
+        }
+      }
     }
   }
 }

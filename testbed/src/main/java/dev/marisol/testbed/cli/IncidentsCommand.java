@@ -10,6 +10,7 @@ import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.Variant;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -102,13 +104,25 @@ final class IncidentsCommand implements Callable<Integer> {
     if (recorded != null) {
       new IncidentComparison(recorded, rows, out).printComparison();
     }
-    List<Long> unsafeSeeds =
-        rows.stream().filter(IncidentRow::isUnsafe).map(IncidentRow::seed).toList();
-    if (unsafeSeeds.isEmpty()) {
+    return ExitStatus.combine(
+        reportSeeds(
+            rows, IncidentRow::isUnsafe, "crashed or broke a safety promise", ExitStatus.VIOLATED),
+        reportSeeds(
+            rows,
+            IncidentRow::hasUnknownSafety,
+            "have a safety promise that is unknown",
+            ExitStatus.INVALID));
+  }
+
+  /** Prints the seeds of the rows that match, and returns {@code exitStatus} if there are any. */
+  private int reportSeeds(
+      List<IncidentRow> rows, Predicate<IncidentRow> matcher, String finding, int exitStatus) {
+    List<Long> seeds = rows.stream().filter(matcher).map(IncidentRow::seed).toList();
+    if (seeds.isEmpty()) {
       return ExitStatus.EXPECTED;
     }
-    out.printf("%nThese seeds crashed or broke a safety promise: %s%n", unsafeSeeds);
-    return ExitStatus.VIOLATED;
+    spec.commandLine().getOut().printf("%nThese seeds %s: %s%n", finding, seeds);
+    return exitStatus;
   }
 
   private Scenario resolveIncident(ScenarioDocument incident) {
@@ -116,7 +130,13 @@ final class IncidentsCommand implements Callable<Integer> {
     for (String assignment : assignments) {
       changed = changed.withAssignment(assignment);
     }
+    changed.rejectIneffectiveOverrides();
     Scenario scenario = changed.resolve();
+    if (!scenario.expectations().isEmpty() || !Variant.readVariants(changed).isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          scenario.name() + " must have no expect and no variants; marisol run checks those");
+    }
     if (scenario.service() != null || !changed.findText("seed").equals(incident.findText("seed"))) {
       throw new ParameterException(
           spec.commandLine(), scenario.name() + " must keep its seed, and must have no service");

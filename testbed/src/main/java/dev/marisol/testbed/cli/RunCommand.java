@@ -10,7 +10,6 @@ import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.ProgressListener;
-import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
@@ -120,7 +119,7 @@ final class RunCommand implements Callable<Integer> {
     Set<String> keys = new TreeSet<>();
     runs.forEach(run -> keys.addAll(run.scenario().expectations().keySet()));
     for (PlannedRun run : runs) {
-      Expectation.findKey(run.scenario().expectations(), run.controls()).ifPresent(keys::remove);
+      run.scenario().findExpectationKey(run.controls()).ifPresent(keys::remove);
     }
     keys.forEach(
         key ->

@@ -33,7 +33,7 @@ public final class RunDescriptions {
       boolean simulated,
       int hostCount,
       int generatorCount) {
-    Expectation expectation = Expectation.findExpectation(scenario.expectations(), controls);
+    Expectation expectation = scenario.findExpectation(controls);
     Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     boolean isRescue = controls.equals(ControlSet.RESCUE);

@@ -115,14 +115,21 @@ final class DetailTables {
                       formatCount(result.loss().requestsByCause().getOrDefault(cause, 0L)),
                       formatCount(result.loss().bookingsByCause().getOrDefault(cause, 0L))));
     }
-    return table.build("Lost requests (of them, bookings) by cause");
+    return table.build("Lost requests (of them, bookings) by cause" + describeScope());
   }
 
   private Table createShardTable() {
     Table.Builder table = createChainBuilder();
     addShardRows(table, result -> result.loss().shards(), DetailTables::formatShare);
     table.addRow("Least popular keys", result -> formatShare(result.loss().leastPopularKeys()));
-    return table.build("Lost requests by shard and popularity");
+    return table.build("Lost requests by shard and popularity" + describeScope());
+  }
+
+  /** Returns the end of the title of a table that counts the losses of all riders. */
+  private String describeScope() {
+    return runs.stream().anyMatch(run -> run.result().run().hasUnwelcomeRiders())
+        ? ", unwelcome riders included"
+        : "";
   }
 
   private Table createGapTable() {

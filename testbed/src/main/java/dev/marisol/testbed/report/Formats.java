@@ -26,7 +26,7 @@ public final class Formats {
   }
 
   static String formatMinLoss(RunResult result) {
-    RunResult.MinLoss loss = result.minLoss();
+    RunResult.MinLoss loss = result.findWelcomeMinLoss();
     return loss == null
         ? NO_DATA
         : formatCount(loss.lostRequests()) + " (" + formatCount(loss.lostBookings()) + ")";

@@ -1,10 +1,13 @@
 package dev.marisol.testbed.report;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,14 +21,16 @@ final class Headline {
 
   static String describeVerdicts(List<LabelledRun> runs) {
     List<Ranking.Row> ranking = Ranking.createRows(runs);
-    if (runs.size() > MAX_RUNS_NAMED && !ranking.isEmpty()) {
-      return countVerdicts(runs)
-          + " Best: "
-          + describeRun(runs.get(ranking.get(1).runIndex()))
-          + ".";
-    }
     if (runs.size() > MAX_RUNS_NAMED) {
-      return countVerdicts(runs);
+      // The first row has the headings.
+      return countVerdicts(runs)
+          + ranking.stream()
+              .skip(1)
+              .findFirst()
+              .map(row -> runs.get(row.runIndex()))
+              .filter(run -> run.result().verdict() != Verdict.INVALID)
+              .map(best -> " Best: " + describeRun(best) + ".")
+              .orElse("");
     }
     String sentence = runs.stream().map(Headline::describeRun).collect(Collectors.joining("; "));
     return Character.toUpperCase(sentence.charAt(0)) + sentence.substring(1) + ".";
@@ -111,11 +116,12 @@ final class Headline {
   }
 
   private static String describeRecovery(RunResult result) {
-    if (isRecoveryAfterAction(result)
-        && result.actions().get(0).startNanos() >= result.trigger().startNanos()) {
+    Optional<Action> response =
+        Action.findFirstResponse(result.actions(), result.trigger())
+            .filter(action -> isRecoveryAfter(action, result));
+    if (response.isPresent()) {
       return "recovered %s after the action '%s'"
-          .formatted(
-              formatSeconds(result.actionRecoverySeconds()), result.actions().get(0).label());
+          .formatted(formatSeconds(result.actionRecoverySeconds()), response.get().label());
     }
     if (result.outageSeconds() == 0) {
       return result.faults().isEmpty() ? "stayed healthy" : "recovered at once";
@@ -128,12 +134,11 @@ final class Headline {
   }
 
   /** Goodput counts by arrival, so an action also saves requests from up to a timeout before it. */
-  private static boolean isRecoveryAfterAction(RunResult result) {
+  private static boolean isRecoveryAfter(Action action, RunResult result) {
     double recoveryNanos = (double) result.trigger().startNanos() + result.outageSeconds() * 1e9;
     return result.outageSeconds() > 0
-        && !result.actions().isEmpty()
-        && recoveryNanos
-            >= (double) (result.actions().get(0).startNanos() - result.run().riderTimeoutNanos());
+        && action.startNanos() >= result.trigger().startNanos()
+        && recoveryNanos >= (double) (action.startNanos() - result.run().riderTimeoutNanos());
   }
 
   private static String formatSeconds(double seconds) {

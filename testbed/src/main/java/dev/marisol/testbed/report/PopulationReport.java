@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the reports say about populations and their journeys. */
 final class PopulationReport {
+  /** The only loss among the headline figures that is not that of the welcome riders. */
+  static final String UNWELCOME_LOSS = "unanswered requests of unwelcome riders";
+
   private final List<LabelledRun> runs;
   private final Table.Builder table;
   private final String name;
@@ -43,6 +46,13 @@ final class PopulationReport {
   static String formatLostJourneys(RunResult result) {
     return result.run().hasJourneys()
         ? Formats.formatLoss(result, result.countLostJourneys())
+        : NO_DATA;
+  }
+
+  static String formatUnwelcomeLoss(RunResult result) {
+    return result.run().hasUnwelcomeRiders()
+        ? Formats.formatLoss(
+            result, result.loss().lostRequests() - result.countWelcomeLostRequests())
         : NO_DATA;
   }
 

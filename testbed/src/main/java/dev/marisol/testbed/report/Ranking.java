@@ -10,12 +10,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Orders the variants of a scenario from best to worst. */
 final class Ranking {
@@ -42,7 +44,8 @@ final class Ranking {
           .thenComparingLong(result -> -Math.round(100 * getFinalGoodput(result)));
 
   private static final Comparator<RunResult> ORDER =
-      Comparator.comparing(RunResult::violatesSafety)
+      Comparator.comparing(Ranking::isInvalid)
+          .thenComparing(RunResult::violatesSafety)
           .thenComparingInt(result -> VERDICT_ORDER.indexOf(result.verdict()))
           .thenComparing(Ranking::compareWithinVerdict);
 
@@ -55,8 +58,14 @@ final class Ranking {
 
   private Ranking() {}
 
-  /** Returns 1 for the best of {@code runs}. Runs with equal results share a rank. */
-  static int getRank(LabelledRun run, List<LabelledRun> runs) {
+  /**
+   * Returns 1 for the best of {@code runs}, or null for an invalid run, which proves nothing. Runs
+   * with equal results share a rank.
+   */
+  static @Nullable Integer findRank(LabelledRun run, List<LabelledRun> runs) {
+    if (isInvalid(run.result())) {
+      return null;
+    }
     return 1
         + (int)
             runs.stream().filter(other -> ORDER.compare(other.result(), run.result()) < 0).count();
@@ -88,7 +97,7 @@ final class Ranking {
     Map<String, Function<LabelledRun, String>> columns = new LinkedHashMap<>();
     BiConsumer<String, Function<RunResult, String>> addColumn =
         (heading, format) -> columns.put(heading, format.compose(LabelledRun::result));
-    columns.put("rank", run -> Integer.toString(getRank(run, runs)));
+    columns.put("rank", run -> Objects.toString(findRank(run, runs), Formats.NO_DATA));
     columns.put("variant", LabelledRun::label);
     addColumn.accept("verdict", result -> Formats.formatName(result.verdict()));
     if (runs.stream().anyMatch(run -> run.result().run().hasJourneys())) {
@@ -132,6 +141,10 @@ final class Ranking {
   private static int compareWithinVerdict(RunResult first, RunResult second) {
     return (first.verdict() == Verdict.RECOVERED ? RECOVERED_ORDER : UNRECOVERED_ORDER)
         .compare(first, second);
+  }
+
+  private static boolean isInvalid(RunResult result) {
+    return result.verdict() == Verdict.INVALID;
   }
 
   private static double getFinalGoodput(RunResult result) {

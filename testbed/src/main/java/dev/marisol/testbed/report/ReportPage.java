@@ -94,13 +94,15 @@ final class ReportPage {
     if (result.run().hasJourneys()) {
       addFigure.accept("lost journeys", PopulationReport.formatLostJourneys(result));
     }
+
+    addFigure.accept(
+        "lost requests", Formats.formatLoss(result, result.countWelcomeLostRequests()));
+    addFigure.accept(
+        "lost bookings", Formats.formatLoss(result, result.countWelcomeLostBookings()));
     if (result.run().hasUnwelcomeRiders()) {
       addFigure.accept(
-          "lost requests of welcome riders",
-          Formats.formatLoss(result, result.countWelcomeLostRequests()));
+          PopulationReport.UNWELCOME_LOSS, PopulationReport.formatUnwelcomeLoss(result));
     }
-    addFigure.accept("lost requests", Formats.formatLoss(result, result.loss().lostRequests()));
-    addFigure.accept("lost bookings", Formats.formatLoss(result, result.loss().lostBookings()));
     if (!result.run().isExternalService()) {
       addFigure.accept("seats sold", PopulationReport.formatSeatsSold(result));
     }

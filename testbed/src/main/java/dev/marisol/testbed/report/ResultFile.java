@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes {@code result.json}. Its keys are a public interface: add freely, rename none. */
 final class ResultFile {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private record PeriodEntry(String label, double startSeconds, double endSeconds) {}
 
@@ -44,7 +44,7 @@ final class ResultFile {
     root.putAll(setup);
     root.put("exit_status", exitStatus);
     root.put(
-        "runs", runs.stream().map(run -> describeRun(run, Ranking.getRank(run, runs))).toList());
+        "runs", runs.stream().map(run -> describeRun(run, Ranking.findRank(run, runs))).toList());
     ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), root);
   }
 
@@ -64,7 +64,8 @@ final class ResultFile {
     return entry;
   }
 
-  private static Map<String, @Nullable Object> describeRun(LabelledRun run, int rank) {
+  private static Map<String, @Nullable Object> describeRun(
+      LabelledRun run, @Nullable Integer rank) {
     RunResult result = run.result();
     Map<Promise, PromiseStatus> statuses = new EnumMap<>(Promise.class);
     result.promises().forEach((promise, checked) -> statuses.put(promise, checked.status()));
@@ -77,14 +78,14 @@ final class ResultFile {
     entry.put("outage_seconds", result.outageSeconds());
     entry.put("action_recovery_seconds", result.actionRecoverySeconds());
     boolean complete = result.loss().complete();
-    entry.put("request_count", complete ? result.loss().requestCount() : null);
-    entry.put("lost_requests", complete ? result.loss().lostRequests() : null);
-    entry.put("lost_bookings", complete ? result.loss().lostBookings() : null);
+    entry.put("request_count", complete ? result.countWelcomeRequests() : null);
+    entry.put("lost_requests", complete ? result.countWelcomeLostRequests() : null);
+    entry.put("lost_bookings", complete ? result.countWelcomeLostBookings() : null);
     entry.put("journey_count", complete ? result.countJourneys() : null);
     entry.put("lost_journeys", complete ? result.countLostJourneys() : null);
     entry.put("seats_sold", result.countSeatsSold());
     entry.put("populations", complete ? result.populations() : null);
-    RunResult.MinLoss minLoss = result.minLoss();
+    RunResult.MinLoss minLoss = result.findWelcomeMinLoss();
     entry.put("min_lost_requests", minLoss == null ? null : minLoss.lostRequests());
     entry.put("min_lost_bookings", minLoss == null ? null : minLoss.lostBookings());
     entry.put("slow_lost_requests", complete ? result.loss().slowLostRequests() : null);

@@ -107,15 +107,12 @@ final class TerminalSummary {
           "recovery time from the first action",
           result -> formatNumber(result.actionRecoverySeconds(), 1, " s"));
     }
-    table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
-    table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
-    if (runs.stream().anyMatch(run -> run.result().run().hasUnwelcomeRiders())) {
-      table.addRow(
-          "lost requests of welcome riders",
-          result -> formatLoss(result, result.countWelcomeLostRequests()));
-    }
-    table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
+    table.addRow("requests", result -> formatLoss(result, result.countWelcomeRequests()));
+    table.addRow("lost requests", result -> formatLoss(result, result.countWelcomeLostRequests()));
+
+    table.addRow("lost bookings", result -> formatLoss(result, result.countWelcomeLostBookings()));
     table.addRow("lost journeys", PopulationReport::formatLostJourneys);
+    table.addRow(PopulationReport.UNWELCOME_LOSS, PopulationReport::formatUnwelcomeLoss);
     table.addRow("seats sold", PopulationReport::formatSeatsSold);
     table.addRow("least possible loss (bookings)", Formats::formatMinLoss);
     table.addRow(

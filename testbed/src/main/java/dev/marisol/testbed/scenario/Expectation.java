@@ -26,15 +26,7 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
           .toList();
 
   /** Returns the key of {@code expectations} that selects {@code controls}, in any spelling. */
-  public static Optional<String> findKey(
-      Map<String, Expectation> expectations, ControlSet controls) {
-    if (controls.equals(ServiceSpec.CONTROLS)) {
-      // The only run is direct. Without an entry for controls off, it is judged as one with them
-      // on.
-      return Stream.of(ControlSet.OFF.name(), ControlSet.ON.name())
-          .filter(expectations::containsKey)
-          .findFirst();
-    }
+  static Optional<String> findKey(Map<String, Expectation> expectations, ControlSet controls) {
     return expectations.containsKey(controls.name())
         ? Optional.of(controls.name())
         : expectations.keySet().stream()
@@ -42,10 +34,17 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
             .findFirst();
   }
 
-  /** Returns the expectation of a run with {@code controls}, or {@link #NONE}. */
-  public static Expectation findExpectation(
+  /** Returns the key of a service's {@code expectations}, which are at most off and on. */
+  static Optional<String> findServiceKey(
       Map<String, Expectation> expectations, ControlSet controls) {
-    return findKey(expectations, controls).map(expectations::get).orElse(NONE);
+    String off = ControlSet.OFF.name();
+    String on = ControlSet.ON.name();
+    if (controls.equals(ServiceSpec.CONTROLS)) {
+      // The only run is direct. Without an entry for off, it must meet that for on.
+      return Stream.of(off, on).filter(expectations::containsKey).findFirst();
+    }
+    return Optional.of(ServiceSpec.usesProxy(controls) ? on : off)
+        .filter(expectations::containsKey);
   }
 
   /** Reads a verdict, or a mapping of a verdict and limits. */

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.ToIntFunction;
@@ -277,6 +278,18 @@ public record Scenario(
   /** Returns how long after the start of the recovery window the chain can still relapse. */
   public Duration getRelapseDelay() {
     return RelapseDelay.computeDelay(this, getMinDuration(getRecoveryWindowStart(getTriggerEnd())));
+  }
+
+  /** Returns the key of {@link #expectations} that applies to a run with {@code controls}. */
+  public Optional<String> findExpectationKey(ControlSet controls) {
+    return service == null
+        ? Expectation.findKey(expectations, controls)
+        : Expectation.findServiceKey(expectations, controls);
+  }
+
+  /** Returns the expectation of a run with {@code controls}, or {@link Expectation#NONE}. */
+  public Expectation findExpectation(ControlSet controls) {
+    return findExpectationKey(controls).map(expectations::get).orElse(Expectation.NONE);
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */

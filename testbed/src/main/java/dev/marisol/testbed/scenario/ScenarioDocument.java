@@ -163,41 +163,17 @@ public final class ScenarioDocument {
     return new ScenarioDocument(resolve().text().getDocument(), defaultName, csvImport);
   }
 
-  /** Refuses the override of {@code path} if other keys make its value irrelevant. */
-  void rejectIneffectiveKey(String path) {
-    Field document = getRootField();
-    Field field = KeyPaths.findField(document, path);
-    if (field.isAbsent()) {
-      return;
-    }
-    boolean hasCsv = findText("workload.rate_csv.file").isPresent();
-    if (path.equals("workload.rate")
-        && (hasCsv || !document.get("workload").get("rate_profile").readList().isEmpty())) {
-      throw field.createError(
-          "has no effect with a rate profile; set workload.rate_factor instead");
-    }
-    if (path.startsWith("workload.rate_csv.") && !hasCsv) {
-      throw field.createError("has no effect without workload.rate_csv.file");
-    }
-    List<Field> populations = document.get("populations").readList();
-    if (path.equals("workload.booking_share")
-        && !populations.isEmpty()
-        && populations.stream()
-            .noneMatch(
-                each -> each.get("journey").isAbsent() && each.get("booking_share").isAbsent())) {
-      throw field.createError(
-          "has no effect while every population has a journey or its own booking_share");
-    }
-    Field count = document.get("random_faults").get("count");
-    if (path.startsWith("random_faults.")
-        && !path.equals(count.path())
-        && count.readInt(0, FaultScheduleReader.MAX_FAULTS) == 0) {
-      throw field.createError("has no effect while random_faults.count is 0");
-    }
+  /** Refuses a value at {@code path} that other keys make irrelevant. */
+  public void rejectIneffectiveKey(String path) {
+    new IneffectiveKeys(getRootField()).rejectKey(path);
   }
 
-  /** Refuses each override that has no effect. With variants, one of them may give it one. */
+  /**
+   * Refuses each override that has no effect, and each parameter that no longer has one. With
+   * variants, one of them may give an override its effect.
+   */
   public void rejectIneffectiveOverrides() {
+    rejectIneffectiveKey("control_parameters");
     if (getRootField().get("variants").readList().isEmpty()) {
       overrides.keySet().forEach(this::rejectIneffectiveKey);
     }

@@ -134,18 +134,30 @@ final class ServiceReader {
   }
 
   /** An expectation without {@code controls_off} or {@code controls_on} is that of the latter. */
-  static Map<String, Expectation> readExpectations(Field section, ServiceSpec service) {
+  static Map<String, Expectation> readExpectations(Field stated, ServiceSpec service) {
+    List<String> keys = List.of(CONTROLS_PREFIX + "off", CONTROLS_PREFIX + "on");
+    Field section = removeNullEntries(stated, keys);
     if (!(section.value() instanceof Value.Mapping)
         || section.listKeys().stream().noneMatch(key -> key.startsWith(CONTROLS_PREFIX))) {
       Expectation expectation = readExpectation(section, service);
       return expectation.equals(Expectation.NONE) ? Map.of() : Map.of("on", expectation);
     }
-    section.rejectUnknownKeys(List.of(CONTROLS_PREFIX + "off", CONTROLS_PREFIX + "on"));
+    section.rejectUnknownKeys(keys);
     return section.listKeys().stream()
         .collect(
             Collectors.toUnmodifiableMap(
                 key -> key.substring(CONTROLS_PREFIX.length()),
                 key -> readExpectation(section.get(key), service)));
+  }
+
+  private static Field removeNullEntries(Field section, List<String> keys) {
+    Value value = section.value();
+    for (String key : keys) {
+      if (value instanceof Value.Mapping && section.get(key).isAbsent()) {
+        value = KeyPaths.removeValue(value, key);
+      }
+    }
+    return new Field(section.path(), value);
   }
 
   private static Expectation readExpectation(Field entry, ServiceSpec service) {

@@ -103,12 +103,12 @@ public record IncidentResult(
                   run.getPromise(Promise.RECOVERY).summary()));
     }
     RunResult.MinLoss minLoss =
-        Objects.requireNonNullElse(run.minLoss(), new RunResult.MinLoss(0, 0));
+        Objects.requireNonNullElse(run.findWelcomeMinLoss(), new RunResult.MinLoss(0, 0));
     Counts counts =
         new Counts(
-            run.loss().requestCount(),
-            run.loss().lostRequests(),
-            run.loss().lostBookings(),
+            run.countWelcomeRequests(),
+            run.countWelcomeLostRequests(),
+            run.countWelcomeLostBookings(),
             minLoss.lostRequests(),
             minLoss.lostBookings(),
             run.loss().slowLostRequests(),

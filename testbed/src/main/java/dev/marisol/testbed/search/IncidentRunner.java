@@ -33,7 +33,7 @@ public record IncidentRunner(
     try {
       RunResult run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
       Long baselineLoss =
-          baseline == null ? null : measureLoss(scenario, baseline, run.loss().lostRequests());
+          baseline == null ? null : measureLoss(scenario, baseline, run.countWelcomeLostRequests());
       return new Trial(incident, scenario, IncidentResult.fromRun(incident, run, baselineLoss));
     } catch (SimulationException e) {
       return new Trial(
@@ -51,7 +51,7 @@ public record IncidentRunner(
     }
     LossLimit limit = new LossLimit(sufficientLoss);
     return checkScenario(scenario, controlSet, limit)
-        .map(run -> run.loss().lostRequests())
+        .map(run -> run.countWelcomeLostRequests())
         .orElse(limit.lostRequests);
   }
 

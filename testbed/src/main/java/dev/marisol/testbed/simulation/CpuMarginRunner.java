@@ -7,7 +7,6 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
-import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,9 +84,7 @@ public record CpuMarginRunner(CpuCosts costs, boolean testsExpectedFailure) impl
   }
 
   private @Nullable Verdict findExpectedVerdict(Scenario scenario, ControlSet controls) {
-    return testsExpectedFailure
-        ? Expectation.findExpectation(scenario.expectations(), controls).verdict()
-        : null;
+    return testsExpectedFailure ? scenario.findExpectation(controls).verdict() : null;
   }
 
   private Verdict repeatRun(Scenario scenario, ControlSet controls, double costFactor, Path parent)

@@ -9,10 +9,19 @@ import org.jspecify.annotations.Nullable;
  * Where an axis first leaves the stable region, seen from its stable end.
  *
  * @param stable the last value that is stable for every seed; null if there is none
- * @param unstable the next value; null if the whole axis is stable
+ * @param unstable the next value; null if the axis is stable up to its end
  * @param inconclusive whether the point at {@code unstable} is invalid, and so proves no failure
+ * @param stableFrom without {@code unstable}: the lowest stable value, unless the axis begins there
  */
-public record Boundary(@Nullable Double stable, @Nullable Double unstable, boolean inconclusive) {
+public record Boundary(
+    @Nullable Double stable,
+    @Nullable Double unstable,
+    boolean inconclusive,
+    @Nullable Double stableFrom) {
+  public Boundary(@Nullable Double stable, @Nullable Double unstable, boolean inconclusive) {
+    this(stable, unstable, inconclusive, null);
+  }
+
   /**
    * Returns whether the interval from {@code low} to {@code high} lies on the stable side, and
    * comes closer to {@link #stable} than a factor of {@code ratio}.
@@ -47,8 +56,16 @@ public record Boundary(@Nullable Double stable, @Nullable Double unstable, boole
    */
   static Boundary findAlong(Axis axis, List<MapCell> cells, Predicate<MapCell> isStable) {
     int failureIndex = (int) cells.stream().takeWhile(cell -> !cell.hasFailure()).count();
-    if (!SweepPlan.isSafestAtMinimum(axis) || failureIndex == cells.size()) {
+    if (!SweepPlan.isSafestAtMinimum(axis)) {
       return findIn(cells, isStable);
+    }
+    if (failureIndex == cells.size()) {
+      // The lowest values may be invalid, such as a load with too few requests to judge.
+      int start = (int) cells.stream().takeWhile(isStable.negate()).count();
+      List<MapCell> upperCells = cells.subList(start, cells.size());
+      return start > 0 && !upperCells.isEmpty() && upperCells.stream().allMatch(isStable)
+          ? new Boundary(cells.get(cells.size() - 1).value(), null, false, cells.get(start).value())
+          : findIn(cells, isStable);
     }
     List<MapCell> lowerCells = cells.subList(0, failureIndex + 1);
     return lowerCells.stream().anyMatch(MapCell::isAlwaysStable)

@@ -178,6 +178,11 @@ public record MapSummary(VulnerabilityMap map) {
               boundary.inconclusive() ? ", with no valid result at" : " but not at",
               axis.formatLabel(unstable));
     }
+    if (boundary.stableFrom() != null) {
+      return "%s from %s to %s, with no such result below"
+          .formatted(
+              predicate, formatSetting(axis, boundary.stableFrom()), axis.formatLabel(axis.max()));
+    }
     return "%s from %s to %s"
         .formatted(
             predicate

@@ -3,7 +3,6 @@ package dev.marisol.testbed.sweep;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Durations;
-import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -61,6 +60,8 @@ public record SweepPlan(
       throw new ScenarioException(
           RATE_KEY + " has no effect with a rate profile; vary " + RATE_FACTOR_KEY);
     }
+    ScenarioDocument upperCorner = setValue(setValue(document, x, x.max()), y, y.max());
+    List.of(x.key(), y.key()).forEach(upperCorner::rejectIneffectiveKey);
   }
 
   /** Returns the load from a hundredth to twice the scenario's own. */
@@ -123,7 +124,7 @@ public record SweepPlan(
   }
 
   RunDescription.Limits getLimits(ControlSet controlSet) {
-    return Expectation.findExpectation(document.resolve().expectations(), controlSet).limits();
+    return document.resolve().findExpectation(controlSet).limits();
   }
 
   static boolean isLoadKey(String key) {

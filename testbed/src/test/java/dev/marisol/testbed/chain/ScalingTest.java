@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test changes a chain of 4 nodes a tier, at 2,250 requests/s and with a busy store. */
 @SlowSimulation
@@ -145,8 +146,38 @@ class ScalingTest {
       assertThat(Objects.requireNonNull(result.minLoss()).lostRequests())
           .isBetween(result.loss().lostRequests() / 2, result.loss().lostRequests());
     }
-    assertThat(halved.getPromise(Promise.RECOVERY).status())
-        .isEqualTo(PromiseStatus.NOT_APPLICABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, , FAIL", "2, gateway-0, FAIL", "3, gateway-0, NOT_APPLICABLE"})
+  void onlyAKillExcusesALackOfCapacity(int count, String killedNode, PromiseStatus expected)
+      throws Exception {
+    String faults =
+        killedNode == null
+            ? ""
+            : "faults: [{at: 5s, type: kill, target: %s}]\n".formatted(killedNode);
+
+    RunResult result =
+        simulate("on", "gateway: {capacity: 70000}\n" + faults + formatScale("gateway", count));
+
+    assertThat(result.getPromise(Promise.RECOVERY).status()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type: pause, target: gateway-5, duration: 1s",
+        "type: restart, target: [gateway-0, gateway-5], duration: 1s"
+      })
+  void faultOnANodeThatWasNeverAddedMakesTheRunInvalid(String keys) throws Exception {
+    RunResult result =
+        simulate(
+            "on", "autoscaler: {gateway: {max_count: 6}}\nfaults: [{at: 3s, %s}]".formatted(keys));
+
+    assertThat(result.invalidReasons())
+        .singleElement()
+        .asString()
+        .contains("gateway-5 had no process");
   }
 
   /** The paused nodes get new memberships late, and serve old entries when they resume. */

@@ -79,12 +79,25 @@ class IncidentsCommandTest {
     "--seeds, 3..2, 3..2",
     "--seeds, first, first",
     "--set, seed=7, must keep its seed",
+    "--set, expect.controls_on=collapsed, must have no expect",
+    "--set, variants.0.name=a, no variants",
+    "--set, random_faults.start=5s, has no effect",
     "--compare, pom.xml, pom.xml must be the results.csv"
   })
   void refusesBadArgumentBeforeAnyRun(String option, String value, String expected) {
     assertThat(runIncidents("refused", option, value)).isEqualTo(2);
     assertThat(terminal.toString()).contains(expected);
     assertThat(directory.resolve("refused")).doesNotExist();
+  }
+
+  @Test
+  void doesNotPassAnIncidentWhoseBookingsCannotBeReadBack() throws IOException {
+    int exitStatus =
+        runIncidents("killed", "--seeds=1", "--set=faults.0={at: 2s, type: kill, target: gateway}");
+
+    assertThat(exitStatus).as(terminal.toString()).isEqualTo(3);
+    assertThat(Files.readAllLines(directory.resolve("killed/results.csv")).get(1))
+        .contains(",durability");
   }
 
   @Test

@@ -364,6 +364,38 @@ class VerdictCommandTest {
         .contains("step 2, booking: reached (lost there)", "Completed journeys");
   }
 
+  @Test
+  void headlineLossIsThatOfWelcomeRidersAndAnInvalidRunHasNoRank() throws IOException {
+    String yaml =
+        """
+        duration: 1s
+        recovery_window: 2s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 10, days: 10}
+        workload: {rate: 500, booking_share: 0.2}
+        populations: [{name: people, share: 0.2}, {name: bots, share: 0.8, unwelcome: true}]
+        faults: [{at: 3s, type: pause, target: store, duration: 3s}]
+        variants:
+          - {name: overloaded, controls: "off", set: {store.capacity: 50}}
+          - {name: healthy, controls: "on"}
+        """;
+    Path output = directory.resolve("output");
+
+    runCommand("run", writeScenario(yaml), "--simulate", "--output=" + output);
+
+    JsonNode runs = new ObjectMapper().readTree(output.resolve("result.json").toFile()).get("runs");
+    assertThat(runs.findValuesAsText("rank")).containsExactly("null", "1");
+    JsonNode healthy = runs.get(1);
+    for (String key : List.of("request_count", "lost_requests", "lost_bookings")) {
+      assertThat(healthy.get(key)).isEqualTo(healthy.at("/populations/0/" + key));
+      assertThat(healthy.get(key).asLong()).isBetween(1L, healthy.at("/loss/" + key).asLong() / 2);
+    }
+    assertThat(healthy.get("min_lost_requests").asLong())
+        .isLessThanOrEqualTo(healthy.get("lost_requests").asLong());
+    assertThat(Files.readString(output.resolve("report.html")))
+        .contains("\"lost bookings\",\"value\":\"" + healthy.get("lost_bookings") + '"');
+  }
+
   private JsonNode readFirstRun() throws IOException {
     return new ObjectMapper()
         .readTree(directory.resolve("output/result.json").toFile())

@@ -42,7 +42,7 @@ class ServiceReaderTest {
 
     assertThat(scenario.rider().protocol()).isEqualTo(Scenario.Rider.Protocol.HTTP1);
     assertThat(scenario.workload().bookingShare()).isEqualTo(0.25);
-    assertThat(Expectation.findExpectation(scenario.expectations(), ServiceSpec.CONTROLS).verdict())
+    assertThat(scenario.findExpectation(ServiceSpec.CONTROLS).verdict())
         .isEqualTo(Verdict.COLLAPSED);
     assertThat(ScenarioDocument.parse(scenario.yaml(), "copy").resolve()).isEqualTo(scenario);
   }

@@ -7,7 +7,6 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.proxy.ProxySettings;
 import dev.marisol.proxy.RoutePattern;
 import dev.marisol.proxy.UpstreamAddress;
-import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -134,7 +133,7 @@ class ProxiedRunnerTest {
     Scenario scenario = DOCUMENT.withAssignment("expect=" + expect).resolve();
 
     assertThat(List.of(ServiceSpec.CONTROLS_OFF, ServiceSpec.CONTROLS_ON, ServiceSpec.CONTROLS))
-        .map(controls -> Expectation.findExpectation(scenario.expectations(), controls).verdict())
+        .map(controls -> scenario.findExpectation(controls).verdict())
         .containsExactly(off, on, direct);
   }
 }

@@ -42,6 +42,25 @@ class ActionsTest {
   }
 
   @Test
+  void actionBeforeTheTriggerIsNoPartOfARescue() throws Exception {
+    RunResult result = simulate("rescue", "", "{at: 2s, type: scale, target: gateway, count: 3}");
+
+    assertThat(result.actionRecoverySeconds()).isLessThan(3);
+    assertThat(result.promises().values())
+        .allSatisfy(promise -> assertThat(promise.status()).isEqualTo(PromiseStatus.PASS));
+  }
+
+  @Test
+  void rescueWaivesNoPromiseForALaterIncident() throws Exception {
+    String fault = "{at: 25s, type: packet_loss, target: gateway, share: 0.5, duration: 3s}";
+
+    RunResult result = simulate("off", fault, SWITCH_ON);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.getPromise(Promise.SHED_LATENCY).status()).isEqualTo(PromiseStatus.FAIL);
+  }
+
+  @Test
   void switchReachesNodesThatAreDownPausedOrRestartedLater() throws Exception {
     String faults =
         """

@@ -63,7 +63,7 @@ class CpuMarginTest {
   }
 
   @Test
-  void namesNodeAndBothVerdictsAndKeepsBrokenPromises() throws Exception {
+  void namesNodeAndBothVerdictsAndDecidesOnlyTheSafetyPromises() throws Exception {
     RunResult result = simulate("workload.rate=215");
 
     assertThat(result.invalidReasons())
@@ -71,7 +71,9 @@ class CpuMarginTest {
         .asString()
         .contains("gateway-0", "the run is recovered, but collapsed with 1.25 times the costs");
     assertThat(result.getPromise(Promise.RECOVERY).status()).isEqualTo(PromiseStatus.UNKNOWN);
-    assertThat(result.getPromise(Promise.SHED_LATENCY).status()).isEqualTo(PromiseStatus.FAIL);
+    assertThat(result.getPromise(Promise.SHED_LATENCY).status()).isEqualTo(PromiseStatus.UNKNOWN);
+    assertThat(result.getPromise(Promise.SHED_LATENCY).examples()).isNotEmpty();
+    assertThat(result.getPromise(Promise.DURABILITY).status()).isEqualTo(PromiseStatus.PASS);
     assertThat(directory).isDirectoryNotContaining(path -> path.toFile().isDirectory());
   }
 

@@ -29,8 +29,7 @@ class RunbookTest {
   @ParameterizedTest
   @MethodSource("listVariants")
   void variantHasItsExpectedVerdict(PlannedRun run, @TempDir Path directory) throws Exception {
-    Expectation expectation =
-        Expectation.findExpectation(run.scenario().expectations(), run.controls());
+    Expectation expectation = run.scenario().findExpectation(run.controls());
 
     RunResult result =
         SmallScenarios.simulateAndCheck(

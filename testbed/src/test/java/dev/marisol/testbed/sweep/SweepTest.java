@@ -115,6 +115,28 @@ class SweepTest {
   }
 
   @Test
+  void safeLoadIsTheUpperEdgeIfOnlyTheLowestLoadsAreInvalid() throws Exception {
+    PointClassifier classifier =
+        (scenario, controls, mayStopEarly) ->
+            createOutcome(
+                scenario.workload().rateProfile().getRate(0) < 2000
+                    ? Region.INVALID
+                    : Region.STABLE,
+                false,
+                0);
+
+    Panel panel =
+        computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), classifier, 2).panels().get(0);
+
+    assertThat(List.of(panel.safeLoad(), panel.lowLossLoad()))
+        .allSatisfy(
+            boundary -> {
+              assertThat(boundary.stable()).isEqualTo(90_000);
+              assertThat(boundary.stableFrom()).isBetween(2000.0, 2100.0);
+            });
+  }
+
+  @Test
   void movesBoundaryIfCompleteRunsContradictEarlyStop() throws Exception {
     PointClassifier pessimistic =
         (scenario, controls, mayStopEarly) ->
@@ -259,7 +281,7 @@ class SweepTest {
     VulnerabilityMap map = computeMap(createPlan(Axis.parse("workload.rate=1..3")), classifier, 2);
 
     assertThat(new MapSummary(map).describeHeadline())
-        .contains("recovers at 2 requests/s, with no valid result at 1")
+        .contains("recovers from 2 requests/s to 3, with no such result below")
         .doesNotContain("but not at");
   }
 
