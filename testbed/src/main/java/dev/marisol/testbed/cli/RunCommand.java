@@ -17,7 +17,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
-import dev.marisol.testbed.service.ProxiedRunner;
+import dev.marisol.testbed.service.RunProxy;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.CpuMarginRunner;
 import java.io.IOException;
@@ -139,7 +139,7 @@ final class RunCommand implements Callable<Integer> {
     for (PlannedRun run : runs) {
       serviceOptions.checkScenario(run.scenario(), isFirstHost(run.scenario()));
       if (run.scenario().service() != null) {
-        ProxiedRunner.checkRun(run.scenario(), run.controls());
+        RunProxy.checkRun(run.scenario(), run.controls());
       }
       ControlLists.validateSets(
           spec.commandLine(), List.of(run.controls()), run.scenario(), simulated);

@@ -3,7 +3,6 @@ package dev.marisol.testbed.cli;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.PlannedRun;
-import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.service.UnhealthyServiceException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,7 +29,7 @@ record RunSeries(ChainRunner runner, Path directory, PrintWriter out, PrintWrite
       out.printf("%n%s%n", run.getTitle());
       runDirectories.add(directory.resolve(run.directoryName()));
       try {
-        run.execute(new ProxiedRunner(runner), directory, new ProgressPrinter(out));
+        run.execute(runner, directory, new ProgressPrinter(out));
         hasFinishedRun = true;
       } catch (IOException failure) {
         boolean continues =

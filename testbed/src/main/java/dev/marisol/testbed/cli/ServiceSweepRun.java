@@ -4,7 +4,6 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.report.RunAssessment;
-import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
@@ -13,7 +12,6 @@ import dev.marisol.testbed.run.RunNotes;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
-import dev.marisol.testbed.service.ProxiedRunner;
 import dev.marisol.testbed.service.ServiceSweep;
 import dev.marisol.testbed.service.ServiceSweep.Outcome;
 import dev.marisol.testbed.service.ServiceSweep.Sample;
@@ -53,7 +51,7 @@ final class ServiceSweepRun {
   private final Axis axis;
   private final PrintWriter out;
   private final ServiceSweep sweep;
-  private final ChainRunner runner = new ProxiedRunner(new ProcessRunner());
+  private final ProcessRunner runner = new ProcessRunner();
   private final List<Path> finishedRuns = new ArrayList<>();
 
   /** Refuses a sweep that cannot be made. {@code axisText} is null for the default axis. */
@@ -63,6 +61,11 @@ final class ServiceSweepRun {
     if (Objects.requireNonNull(scenario.service()).reset().isEmpty()) {
       throw new ScenarioException(
           "a sweep of a service needs service.reset, since a run may leave the service collapsed");
+    }
+    if (scenario.scale() != 1) {
+      throw new ScenarioException(
+          "a sweep of a service needs scale 1, since scale lowers the load and not the service's capacity, got "
+              + scenario.scale());
     }
     document = expectRecovery(source);
     this.controls = controls;

@@ -6,13 +6,11 @@ import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.hosts.SharedCheck;
 import dev.marisol.testbed.report.ResultCommands;
-import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.service.ProxiedRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -89,11 +87,7 @@ final class SharedRuns {
     PlannedRun run = runs.get(runIndex);
     out.printf("%n%s%n", run.getTitle());
     session.joinRun();
-    ChainRunner runner = new ProcessRunner(session);
-    run.execute(
-        run.scenario().service() == null ? runner : new ProxiedRunner(runner),
-        directory.getPath(),
-        new ProgressPrinter(out));
+    run.execute(new ProcessRunner(session), directory.getPath(), new ProgressPrinter(out));
     out.println("  checking");
     check.offerRun(runIndex);
     HostSession.Report report =

@@ -10,7 +10,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
-import dev.marisol.testbed.service.ProxiedRunner;
+import dev.marisol.testbed.service.RunProxy;
 import dev.marisol.testbed.simulation.CpuMarginRunner;
 import dev.marisol.testbed.sweep.Axis;
 import dev.marisol.testbed.sweep.CellFiles;
@@ -157,7 +157,7 @@ final class SweepCommand implements Callable<Integer> {
     serviceOptions.checkScenario(scenario, /* runsCommands= */ true);
     ControlLists.validateSets(
         spec.commandLine(), List.of(controls), scenario, /* simulated= */ false);
-    ProxiedRunner.checkRun(scenario, controls);
+    RunProxy.checkRun(scenario, controls);
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
       return sweep.runSweep(directory, scenarioOptions.listInputFiles());

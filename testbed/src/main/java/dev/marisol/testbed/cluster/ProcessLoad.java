@@ -19,7 +19,6 @@ import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.service.ServiceUnderTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,12 +65,19 @@ final class ProcessLoad implements LoadControl {
         KeyPartition.countGenerators(scenario, controls, layout.hostCount(), loadHostCount));
   }
 
-  CompletableFuture<Void> startGenerators(ControlSet controls, Path runDirectory) {
+  /** {@code loadScenario} is the run's, with the URL of any proxy in place of a service's own. */
+  CompletableFuture<Void> startGenerators(
+      Scenario loadScenario, ControlSet controls, Path runDirectory) {
     int generatorCount = countGenerators(scenario, controls, layout);
     return Futures.runAll(
         layout.listLocalGenerators(generatorCount),
         index ->
-            startGenerator(controls, new KeyPartition(index, generatorCount), runDirectory, null));
+            startGenerator(
+                loadScenario,
+                controls,
+                new KeyPartition(index, generatorCount),
+                runDirectory,
+                null));
   }
 
   /** Starts the generators of a live chain. They send all keys, whichever hosts the chain has. */
@@ -86,6 +92,7 @@ final class ProcessLoad implements LoadControl {
         IntStream.range(0, generatorCount).boxed().toList(),
         index ->
             startGenerator(
+                scenario,
                 controls,
                 new KeyPartition(index, generatorCount),
                 group.getDirectory().getPath(),
@@ -142,14 +149,11 @@ final class ProcessLoad implements LoadControl {
         sumCounts(LoadCounts::earlyLostCount));
   }
 
-  /** Returns the generators as a run of a user's service sees them. */
-  ServiceUnderTest.Generators toServiceGenerators(ControlSet controls, Path runDirectory) {
-    return new ServiceUnderTest.Generators(
-        () -> startGenerators(controls, runDirectory),
-        () ->
-            progressByGenerator.values().stream()
-                .flatMap(progress -> progress.failureCounts().entrySet().stream())
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum)));
+  /** Returns the failed attempts on a user's service in the measured period, by status. */
+  Map<String, Long> sumFailureCounts() {
+    return progressByGenerator.values().stream()
+        .flatMap(progress -> progress.failureCounts().entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
   /** Completes with the end of the arrivals on the loop's clock, once that is fixed. */
@@ -174,13 +178,14 @@ final class ProcessLoad implements LoadControl {
   }
 
   private CompletableFuture<Void> startGenerator(
+      Scenario loadScenario,
       ControlSet controls,
       KeyPartition partition,
       Path runDirectory,
       @Nullable Map<Tier, Integer> liveSlotCounts) {
     GeneratorLaunch launch =
         new GeneratorLaunch(
-            scenario.yaml(),
+            loadScenario.yaml(),
             controls,
             partition,
             gateways,

@@ -29,6 +29,7 @@ import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.service.RunProxy;
 import dev.marisol.testbed.service.ServiceUnderTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -252,16 +253,25 @@ public final class ProcessRunner implements ChainRunner {
       }
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
-      try (ServiceUnderTest service =
-          new ServiceUnderTest(
-              scenario,
-              context,
-              group,
-              load.toServiceGenerators(controls, directory),
-              directory,
-              followsAnotherRun)) {
+      try (RunProxy proxy = new RunProxy(scenario, controls);
+          ServiceUnderTest service =
+              new ServiceUnderTest(
+                  scenario,
+                  context,
+                  group,
+                  new ServiceUnderTest.Generators(
+                      () -> startServiceLoad(proxy, load), load::sumFailureCounts),
+                  directory,
+                  followsAnotherRun)) {
         runSequence(context, service, Map::of);
       }
+    }
+
+    /** The proxy starts after the service's reset and probe, which go to the service's own URLs. */
+    private CompletableFuture<Void> startServiceLoad(RunProxy proxy, ProcessLoad load) {
+      return Futures.call(onDone -> group.runBlocking(() -> proxy.start(listener), onDone))
+          .thenCompose(
+              started -> load.startGenerators(proxy.getLoadScenario(), controls, directory));
     }
 
     private void runSequence(
@@ -292,7 +302,8 @@ public final class ProcessRunner implements ChainRunner {
                   isRejoining
                       ? cluster.rejoinNodes()
                       : CompletableFuture.allOf(
-                          load.startGenerators(controls, directory), cluster.startNodes(false))));
+                          load.startGenerators(scenario, controls, directory),
+                          cluster.startNodes(false))));
       Duration startupTime = Duration.ofNanos(System.nanoTime() - startNanos);
       cluster.writeClusterFile();
       return startupTime;

@@ -3,6 +3,7 @@ package dev.marisol.testbed.service;
 import dev.marisol.checker.events.Event;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.load.AddressBalancer;
 import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.RunContext;
@@ -77,6 +78,8 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     this.runDirectory = runDirectory;
     this.followsAnotherRun = followsAnotherRun;
     service = Objects.requireNonNull(scenario.service());
+    // The probe and any proxy look up the service's names in this JVM.
+    AddressBalancer.disableJvmCache();
     probeMonitor = new ServiceMonitor(group.getLoop(), scenario, runDirectory, "probe");
     commands = new ServiceCommands(service, scenario.faults(), group::resolveLogFile);
   }

@@ -44,7 +44,7 @@ final class ServiceUpstreams {
     try {
       return listPreferred(List.of(resolver.resolveName(hostName))).size();
     } catch (UnknownHostException e) {
-      // service.reset may yet create the name. Otherwise the probe reports the service as down.
+      // The name had an address for the probe, and the proxy repeats its lookup.
       return 1;
     }
   }

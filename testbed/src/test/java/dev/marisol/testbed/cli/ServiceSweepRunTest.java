@@ -1,8 +1,13 @@
 package dev.marisol.testbed.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
+import java.io.PrintWriter;
+import java.io.Writer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,6 +16,18 @@ class ServiceSweepRunTest {
       ScenarioDocument.parse(
           "{service: {url: 'http://127.0.0.1:1', requests: [{path: /}]}, workload: {rate: 100}}",
           "test");
+
+  @Test
+  void refusesAScaleWhoseLoadWouldNotBeTheReportedOne() {
+    ScenarioDocument scaled =
+        DOCUMENT.withAssignment("service.reset=[reset]").withAssignment("scale=0.2");
+
+    assertThatThrownBy(
+            () ->
+                new ServiceSweepRun(
+                    scaled, ServiceSpec.CONTROLS, null, new PrintWriter(Writer.nullWriter())))
+        .hasMessageContainingAll("needs scale 1", "got 0.2");
+  }
 
   @ParameterizedTest
   @CsvSource(

@@ -404,6 +404,21 @@ class OwnServiceIT {
   }
 
   @Test
+  void runsNoFaultBehindTheProxyIfOneUrlIsDown() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      String deadUrl = "http://127.0.0.1:%d/api".formatted(ports.acquirePorts(1));
+      startRun(
+          "--allow-commands",
+          "--controls=on",
+          "--set=service.url=[http://127.0.0.1:%d/api, %s]"
+              .formatted(server.getAddress().getPort(), deadUrl));
+
+      assertExit(3, "the service at " + deadUrl + " is down");
+    }
+    assertThat(directory.resolve("started")).doesNotExist();
+  }
+
+  @Test
   void sweepLowersTheRateAfterARunThatFails() throws Exception {
     failureInterval = 10;
     startScenario(

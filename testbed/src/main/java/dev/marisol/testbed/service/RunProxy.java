@@ -11,9 +11,7 @@ import dev.marisol.proxy.RoutePattern;
 import dev.marisol.proxy.UpstreamAddress;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.load.AddressBalancer;
 import dev.marisol.testbed.load.RequestTemplate;
-import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.Scenario;
@@ -25,7 +23,6 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,14 +32,25 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a service with controls on by putting a proxy in front of it for the duration of the run.
- * The proxy has its defaults, the riders' timeout and the critical routes. Other runs pass through.
- * With several hosts each has a proxy of its own, so that none listens beyond loopback.
+ * The proxy that a run with controls on puts in front of a service. It has its defaults, the
+ * riders' timeout and the critical routes. A direct run starts none. With several hosts each has a
+ * proxy of its own, so that none listens beyond loopback. Thread-safe.
  */
-public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
+public final class RunProxy implements AutoCloseable {
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Scenario scenario;
+  private final ControlSet controls;
+  private @Nullable ProxyServer server;
+  private boolean isClosed;
+
+  public RunProxy(Scenario scenario, ControlSet controls) {
+    this.scenario = scenario;
+    this.controls = controls;
+  }
 
   /** Refuses a run whose service one proxy cannot serve. */
   public static void checkRun(Scenario scenario, ControlSet controls) {
@@ -54,26 +62,34 @@ public record ProxiedRunner(ChainRunner runner) implements ChainRunner {
     }
   }
 
-  @Override
-  public void run(
-      Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
+  /** Starts the proxy if the run has one. Blocks for the lookups of the service's names. */
+  public synchronized void start(ProgressListener listener)
       throws IOException, InterruptedException {
-    if (scenario.service() != null) {
-      // The probe and the proxy look up the service's names in this JVM.
-      AddressBalancer.disableJvmCache();
+    if (ServiceSpec.usesProxy(controls) && !isClosed) {
+      ProxySettings settings = createSettings(scenario, controls, InetAddress::getAllByName);
+      listener.onPhase("starting marisol proxy " + formatOptions(settings));
+      server = ProxyServer.start(settings);
     }
-    if (!ServiceSpec.usesProxy(controls)) {
-      runner.run(scenario, controls, runDirectory, listener);
-      return;
-    }
-    ProxySettings settings = createSettings(scenario, controls, InetAddress::getAllByName);
-    listener.onPhase("starting marisol proxy " + formatOptions(settings));
-    try (ProxyServer proxy = ProxyServer.start(settings)) {
-      String url =
-          "http://"
-              + NetUtil.toSocketAddressString(proxy.getAddress())
-              + getPathPrefix(Objects.requireNonNull(scenario.service()));
-      runner.run(replaceUrls(scenario, url), controls, runDirectory, listener);
+  }
+
+  /**
+   * Returns the scenario for the load generators, whose URL is the proxy's once that has started.
+   */
+  public synchronized Scenario getLoadScenario() {
+    return server == null
+        ? scenario
+        : replaceUrls(
+            scenario,
+            "http://"
+                + NetUtil.toSocketAddressString(server.getAddress())
+                + getPathPrefix(Objects.requireNonNull(scenario.service())));
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (server != null) {
+      server.close();
     }
   }
 

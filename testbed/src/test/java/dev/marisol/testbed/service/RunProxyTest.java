@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ProxiedRunnerTest {
+class RunProxyTest {
   private static final ScenarioDocument DOCUMENT =
       ScenarioDocument.parse(
           """
@@ -40,7 +40,7 @@ class ProxiedRunnerTest {
   private List<String> addresses = List.of("10.0.0.1");
 
   private ProxySettings createSettings(ScenarioDocument document) {
-    return ProxiedRunner.createSettings(
+    return RunProxy.createSettings(
         document.resolve(),
         ServiceSpec.CONTROLS_ON,
         name ->
@@ -69,12 +69,10 @@ class ProxiedRunnerTest {
             .addresses();
 
     assertThat(upstreams)
-        .map(ProxiedRunnerTest::resolveUpstream)
+        .map(RunProxyTest::resolveUpstream)
         .containsExactly(List.of("10.0.0.1", "::1"), List.of("10.0.0.2", "::1"));
     addresses = List.of("10.0.0.3");
-    assertThat(upstreams)
-        .map(ProxiedRunnerTest::resolveUpstream)
-        .containsExactly(addresses, addresses);
+    assertThat(upstreams).map(RunProxyTest::resolveUpstream).containsExactly(addresses, addresses);
   }
 
   private static List<String> resolveUpstream(UpstreamAddress upstream)
@@ -118,8 +116,8 @@ class ProxiedRunnerTest {
     Scenario scenario =
         DOCUMENT.withAssignment("service.url=[http://a.test/x, http://b.test/y]").resolve();
 
-    ProxiedRunner.checkRun(scenario, ServiceSpec.CONTROLS_OFF);
-    assertThatThrownBy(() -> ProxiedRunner.checkRun(scenario, ServiceSpec.CONTROLS_ON))
+    RunProxy.checkRun(scenario, ServiceSpec.CONTROLS_OFF);
+    assertThatThrownBy(() -> RunProxy.checkRun(scenario, ServiceSpec.CONTROLS_ON))
         .hasMessageContaining("the same path, got [/x, /y]");
   }
 
