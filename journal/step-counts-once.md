@@ -1,0 +1,47 @@
+# Redirects, logins and 401s counted as answered requests
+
+**Found by** a model tester, with mocks that kept their own counts.
+
+| how it showed | before | now |
+|---|---|---|
+| From the fault on, every request is redirected to itself | `recovered`, 90.9% goodput, exit 0 | `collapsed`, 0% |
+| For 3 s orders get 401 and logins 500 | 288 orders never ran, and `lost_bookings` was 0 | 282 refused, 282 lost |
+| Every order, the journey's last step, gets 409 | 764 finished journeys | 764 sold out |
+| A follower answers 307 with the leader's URL, which is listed too | The follower got the request again; exit 3 | The leader gets it |
+
+**Cause.** Each HTTP request was a request of the record, and one that led to another was marked as an answer so that the rider would go on. Ten redirects and one failure gave 10 of 11.
+Nothing revised the 401 when its login failed. Separately, the journey's end tested for the last step before it tested for a refusal, and a redirect kept only its path.
+
+**Fix.** A step is one request. `ServiceStep` holds its login, resend and redirects, and `StepCaller` sends them inside one attempt and one timeout. The last response is the outcome.
+The engine's `RESEND` and `FAIL` are gone, and the checker needs no rule for hops.
+
+| option | result |
+|---|---|
+| The checker leaves out auxiliary answers | Not built. A failed login would still be the login's loss and not the order's, and latency would be that of the last hop |
+| Each hop is a further attempt of one request | Not built. Hops would use up `rider.retries`, and look like amplification |
+| Hops inside the attempt | Chosen. `service-journeys.md` had rejected it, because their load would be missing from the record. Version 6 of the history therefore lists an attempt's earlier responses, and `statuses` counts them |
+
+A retry used to repeat the hop that had failed. A rider who had been sent to an apology page then never returned to the real one. It now starts the step again, except after a write that was redirected to its result, which must not be repeated.
+
+## A token that is rejected without a 401
+
+A redirect to the login page, or a GraphQL error, made a healthy service `collapsed`. A login page with status 200 was an answer. Both now count as a 401 does: one login, one resend, and otherwise a failure.
+
+- The login page is the path of `service.login` by default. Where it is another path or a single sign-on host, nothing in a response tells it from a receipt, so the new key `service.login_page` names it.
+  An earlier guess from the record alone was reverted; see `service-journeys.md`.
+- GraphQL's specification has no code for this. The four that are recognized were written from memory of Apollo, Spring, Hot Chocolate and Hasura.
+
+## A collapsed token store was `invalid`
+
+Mostly 401s after the fault made a run `invalid`, since the token might have expired. The record now says whether a response was to a login, or to a resend with a new token. Those are the service's failures, and give `collapsed`.
+
+**What remains.** With a fixed token and no `service.login`, an expiry during the fault and a collapsed token store produce the same responses at the same times. No client can tell them apart, so the run stays `invalid`, which is no pass.
+
+## Cost
+
+- All hops share `rider.timeout`, where each had its own. `request_count` falls by the hops, and latency includes them.
+- A login that is no step is not among `request_kinds`. Its responses are in its steps' `statuses`.
+- A step whose proper answer is a redirect to the login page, such as a logout, needs that status in `expect.status`.
+- Histories of version 5 are read as before, with their hops as requests.
+
+**Tests.** `ServiceLogAgreementTest`; `ServiceSessionTest`, whose two expected failures now pass.
