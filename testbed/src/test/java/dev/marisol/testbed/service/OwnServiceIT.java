@@ -41,6 +41,7 @@ class OwnServiceIT {
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Set<String> answeredOrderIds = ConcurrentHashMap.newKeySet();
   private final Set<String> forwardedPriorities = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger directReceiptCount = new AtomicInteger();
   private final Set<String> validTokens = ConcurrentHashMap.newKeySet();
   private volatile int failureStatus = 500;
   private volatile int failureInterval = Integer.MAX_VALUE;
@@ -111,7 +112,7 @@ class OwnServiceIT {
         exchange.getResponseHeaders().add("Location", origin + "/api/shop/receipts/" + segments[4]);
       } else if ("user=s3cr3t".equals(headers.getFirst("Cookie"))) {
         answeredOrderIds.add(segments[4]);
-        forwardedPriorities.add(String.valueOf(headers.getFirst("Request-Priority")));
+        directReceiptCount.addAndGet(headers.containsKey("Request-Priority") ? 0 : 1);
       } else {
         status = 403;
       }
@@ -284,7 +285,7 @@ class OwnServiceIT {
         .isLessThan(people.get("journey_count").asLong() / 2);
     assertThat(Files.readAllLines(directory.resolve("ids")))
         .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
-    assertThat(forwardedPriorities).as("the priorities that the proxy adds").doesNotContain("null");
+    assertThat(directReceiptCount).as("only the probe's receipt bypasses the proxy").hasValue(1);
     assertNoSecretIsWritten();
   }
 
