@@ -79,7 +79,7 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     this.request = request;
     this.match = match;
     controls = loop.controls;
-    body = request.hasBody() ? new RequestBody() : null;
+    body = request.hasBody() ? new RequestBody(loop.copyBudget) : null;
   }
 
   @Override
@@ -175,7 +175,7 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   }
 
   private void startCall(RequestContext forwardedContext) {
-    call = new UpstreamCall(loop, this, request, body, forwardedContext);
+    call = new UpstreamCall(loop, this, request, body, forwardedContext, match.isLongPoll());
     call.start();
   }
 

@@ -95,11 +95,7 @@ final class HeaderList extends HttpHeaders {
 
   /** Returns the lines of HTTP/1.1, each with its CRLF. */
   byte[] encodeLines() {
-    int length = partCount / 2 * LINE_OVERHEAD;
-    for (int index = 0; index < partCount; index++) {
-      length += parts[index].length();
-    }
-    byte[] lines = new byte[length];
+    byte[] lines = new byte[getEncodedLength()];
     for (int index = 0, offset = 0; index < partCount; index += 2) {
       offset = copyBytes(parts[index], lines, offset);
       lines[offset++] = ':';
@@ -109,6 +105,15 @@ final class HeaderList extends HttpHeaders {
       lines[offset++] = '\n';
     }
     return lines;
+  }
+
+  /** Returns the length of the result of {@link #encodeLines}. */
+  int getEncodedLength() {
+    int length = partCount / 2 * LINE_OVERHEAD;
+    for (int index = 0; index < partCount; index++) {
+      length += parts[index].length();
+    }
+    return length;
   }
 
   @SuppressWarnings("deprecation") // Each character is one byte of ISO 8859-1.

@@ -256,7 +256,9 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   }
 
   private void startRequest(HttpRequest head, boolean hasBody) {
-    handler = loop.createHandler(this, rewriter.rewriteRequest(head, hasBody));
+    handler =
+        loop.createHandler(
+            this, rewriter.rewriteRequest(head, hasBody, /* isFurtherStream= */ false));
     handler.start();
   }
 

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
   private final Channel channel;
   private final ProxyLoop loop;
   private final UpstreamPool pool;
+  private final InetAddress hostAddress;
   private final Http1Writer<HttpRequest> writer;
   private @Nullable UpstreamListener listener;
 
@@ -79,6 +81,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     this.channel = channel;
     this.loop = loop;
     this.pool = pool;
+    hostAddress = Upstream.getHostAddress(channel);
     writer = Http1Writer.forRequests(loop);
   }
 
@@ -103,6 +106,10 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     isIdle = true;
     idleSinceNanos = loop.getCoarseNanos();
     pool.addIdleConnection(this);
+  }
+
+  boolean hasCurrentAddress() {
+    return pool.upstream.isCurrentAddress(hostAddress);
   }
 
   long getIdleSinceNanos() {
@@ -276,7 +283,11 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     // Only now is it known that no bytes follow the response.
     if (isReturning && channel.isActive()) {
       isReturning = false;
-      returnToPool();
+      if (hasCurrentAddress()) {
+        returnToPool();
+      } else {
+        abort();
+      }
     }
   }
 

@@ -147,7 +147,12 @@ final class Http2ClientConnection extends Http2Endpoint {
       return;
     }
     RequestHandler requestHandler =
-        loop.createHandler(stream, rewriter.rewriteRequest(head, /* hasBody= */ !isLast));
+        loop.createHandler(
+            stream,
+            rewriter.rewriteRequest(
+                head,
+                /* hasBody= */ !isLast,
+                /* isFurtherStream= */ connection.numActiveStreams() > 1));
     stream.attachListener(requestHandler);
     requestHandler.start();
   }

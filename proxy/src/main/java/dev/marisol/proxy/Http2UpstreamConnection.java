@@ -17,6 +17,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
+import java.net.InetAddress;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,17 @@ import org.jspecify.annotations.Nullable;
 /** An HTTP/2 connection to an upstream, which the requests of many clients share. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http2UpstreamConnection extends Http2Endpoint {
-  private static final int MAX_STREAM_COUNT = 1000;
+  /**
+   * Bounds the open streams plus those that the proxy has reset. Servers take many resets for an
+   * attack, and end the connection: Netty's default allows 200.
+   */
+  static final int MAX_STREAM_COUNT = 200;
+
+  /** A connection with this many resets takes no more streams. */
+  private static final int MAX_RESET_COUNT = MAX_STREAM_COUNT / 2;
+
+  /** The time without a frame after which the server is probed, and then given to answer. */
+  private static final long PROBE_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** Streams whose clients do not read must never use up the window of the others. */
   private static final int CONNECTION_WINDOW_BYTES =
@@ -32,7 +43,24 @@ final class Http2UpstreamConnection extends Http2Endpoint {
 
   private static final long SETTINGS_TIMEOUT_SECONDS = 5;
 
+  /**
+   * After a partition, TCP may wait two minutes before it retransmits. A connection that is {@link
+   * #UNRESPONSIVE} therefore gets no new stream, although its open ones may still be answered.
+   */
+  private enum Liveness {
+    RESPONSIVE,
+    /** A stream was opened, and no frame has arrived since. */
+    AWAITED,
+    PROBED,
+    UNRESPONSIVE
+  }
+
+  private final Upstream upstream;
+  private final InetAddress hostAddress;
   private final AsciiString scheme;
+  private Liveness liveness = Liveness.RESPONSIVE;
+  private long livenessChangeNanos;
+  private int resetCount;
 
   /** Not null until the server's settings have arrived. */
   private @Nullable Consumer<@Nullable Http2UpstreamConnection> onReady;
@@ -88,6 +116,12 @@ final class Http2UpstreamConnection extends Http2Endpoint {
       Objects.requireNonNull(getLastWrite()).addListener(written -> endUpload(written.isSuccess()));
     }
 
+    @Override
+    void sendReset(Http2Error error) {
+      resetCount += connection.stream(id) == null ? 0 : 1;
+      super.sendReset(error);
+    }
+
     /** A server that needs no more of the request says so with NO_ERROR (RFC 9113, 8.1). */
     private void endUpload(boolean isSent) {
       UpstreamListener current = detachListener();
@@ -127,6 +161,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     @Override
     void readContent(HttpContent content) {
       UpstreamListener current = Objects.requireNonNull(getListener());
+      liveness = Liveness.RESPONSIVE;
       if (isResponseComplete) { // A response that can have no body ends with its head.
         content.release();
         return;
@@ -179,6 +214,8 @@ final class Http2UpstreamConnection extends Http2Endpoint {
 
   private Http2UpstreamConnection(Channel channel, ProxyLoop loop, Upstream upstream) {
     super(channel, loop, /* isServer= */ false, Limits.STREAM_WINDOW_BYTES);
+    this.upstream = upstream;
+    hostAddress = Upstream.getHostAddress(channel);
     scheme = (upstream.address.usesTls() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
   }
 
@@ -202,7 +239,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
 
   @Override
   public void onSettingsRead(ChannelHandlerContext unused, Http2Settings settings) {
-    endHandshake(canOpenStream());
+    endHandshake(isOpenForStreams());
   }
 
   private void endHandshake(boolean isUsable) {
@@ -216,32 +253,77 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     }
   }
 
-  boolean canOpenStream() {
+  private boolean isOpenForStreams() {
     return channel.isActive()
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && connection.local().canOpenStream()
-        && connection.numActiveStreams() < MAX_STREAM_COUNT
         && connection.local().lastStreamCreated() < Integer.MAX_VALUE - 2;
   }
 
+  /** Returns whether {@code request} may become one of up to {@code maxStreamCount} streams. */
+  boolean canOpenStream(ClientRequest request, int maxStreamCount) {
+    int streamCount = connection.numActiveStreams();
+    return streamCount < maxStreamCount
+        && streamCount + resetCount < MAX_STREAM_COUNT
+        && resetCount < MAX_RESET_COUNT
+        && liveness != Liveness.UNRESPONSIVE
+        && isOpenForStreams()
+        && upstream.isCurrentAddress(hostAddress)
+        && (!request.hasBody()
+            || connection.remote().flowController().windowSize(connection.connectionStream()) > 0);
+  }
+
   void openStream(UpstreamListener listener) {
+    if (liveness == Liveness.RESPONSIVE) {
+      setLiveness(Liveness.AWAITED);
+    }
     ResponseStream stream = new ResponseStream(connection.local().incrementAndGetNextStreamId());
     stream.attachListener(listener);
     listener.onStreamOpened(stream, /* mayBeStale= */ false);
   }
 
-  /** Closes the connection if it has been idle for too long, and returns whether it is closed. */
-  boolean closeIfIdle(long nowNanos) {
+  private void setLiveness(Liveness newValue) {
+    liveness = newValue;
+    livenessChangeNanos = loop.getCoarseNanos();
+  }
+
+  /** Returns whether the connection is closed. */
+  boolean checkTimeouts(long nowNanos) {
     resetStalledStreams();
-    if (getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS) {
-      channel.close();
+    if (resetCount >= MAX_RESET_COUNT || getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS) {
+      tryCloseIfIdle();
+    }
+    if (channel.isActive() && nowNanos - livenessChangeNanos >= PROBE_DELAY_NANOS) {
+      if (liveness == Liveness.AWAITED) {
+        setLiveness(Liveness.PROBED);
+        // A server must acknowledge empty settings too. gRPC ends a connection for its third PING.
+        handler.encoder().writeSettings(getContext(), new Http2Settings(), channel.newPromise());
+        channel.flush();
+      } else if (liveness == Liveness.PROBED) {
+        setLiveness(Liveness.UNRESPONSIVE);
+      }
     }
     return !channel.isActive();
   }
 
+  /** Closes the connection if it is open and has no stream, and returns whether it did. */
+  boolean tryCloseIfIdle() {
+    boolean isIdle = channel.isActive() && connection.numActiveStreams() == 0;
+    if (isIdle) {
+      channel.close();
+    }
+    return isIdle;
+  }
+
+  @Override
+  public void onSettingsAckRead(ChannelHandlerContext unused) {
+    liveness = Liveness.RESPONSIVE;
+  }
+
   @Override
   void readHeaders(int streamId, Http2Headers headers, boolean isLast) {
+    liveness = Liveness.RESPONSIVE;
     ResponseStream stream = findStream(streamId, ResponseStream.class);
     UpstreamListener listener = stream == null ? null : stream.getListener();
     if (stream == null || listener == null) {

@@ -54,6 +54,7 @@ final class ProxyControls {
     routes = new RouteTable(settings.routes(), metrics::createRoute);
     // Each loop takes the upstreams in turn as the home of a request.
     selector = new EndpointSelector(upstreams, EndpointSelector.Balancing.AFFINITY);
+    selector.mergeCells();
     gate.setMode(settings.mode());
     metrics.registerGate(gate);
     metrics.registerRetryBudget(retryBudget);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.routing.Route;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
@@ -40,6 +41,8 @@ final class ProxyLoop {
   final long healthyLatencyNanos;
 
   final long idleTimeoutNanos;
+  final RequestBody.CopyBudget copyBudget = new RequestBody.CopyBudget();
+  private final SocketBudget sockets;
   private final StartQueue startQueue;
   private final List<UpstreamPool> pools;
   private final List<LoopMember> members = new ArrayList<>();
@@ -51,7 +54,7 @@ final class ProxyLoop {
   private int homeIndex;
 
   /** The time of the latest sweep, which is precise enough for timeouts and costs no clock read. */
-  private long coarseNanos = System.nanoTime();
+  private long coarseNanos = NanoClock.SYSTEM.nanoTime();
 
   /**
    * Flushes a channel once, after the loop has handled all the input of its current iteration. The
@@ -74,9 +77,10 @@ final class ProxyLoop {
     }
   }
 
-  ProxyLoop(EventLoop eventLoop, ProxyControls controls) {
+  ProxyLoop(EventLoop eventLoop, ProxyControls controls, SocketBudget sockets) {
     this.eventLoop = eventLoop;
     this.controls = controls;
+    this.sockets = sockets;
     lagCompensator =
         new LagCompensator(
             (task, delayNanos) -> {
@@ -127,6 +131,27 @@ final class ProxyLoop {
             homeIndex, ThreadLocalRandom.current().nextInt(), attempts));
   }
 
+  /** Makes room for a new upstream connection, and returns whether {@code request} may open it. */
+  boolean tryReserveSocket(ClientRequest request) {
+    if (sockets.isUpstreamShareUsed() || !sockets.allowsConnection(request)) {
+      return tryCloseIdleConnection() || sockets.allowsConnection(request);
+    }
+    return true;
+  }
+
+  private boolean tryCloseIdleConnection() {
+    return pools.stream().anyMatch(UpstreamPool::tryCloseIdleConnection);
+  }
+
+  /** Makes this loop the one that watches all upstreams for silence. */
+  void watchUpstreams() {
+    List<UpstreamLoad> loads = controls.upstreams.stream().map(upstream -> upstream.load).toList();
+    addMember(
+        LoopMember.of(
+            nowNanos ->
+                UpstreamLoad.updateSilence(loads, SWEEP_PERIOD_NANOS, healthyLatencyNanos)));
+  }
+
   long getCoarseNanos() {
     return coarseNanos;
   }
@@ -163,7 +188,7 @@ final class ProxyLoop {
   }
 
   private void sweepMembers() {
-    coarseNanos = System.nanoTime();
+    coarseNanos = NanoClock.SYSTEM.nanoTime();
     for (LoopMember member : members.toArray(LoopMember[]::new)) {
       try {
         if (member.memberIndex >= 0) {
@@ -194,7 +219,7 @@ final class ProxyLoop {
       }
     } finally {
       isFlushScheduled = false;
-      if (startQueue.endIteration(System.nanoTime())) {
+      if (startQueue.endIteration(NanoClock.SYSTEM.nanoTime())) {
         // A task from the tail task runs after the next poll, which then does not block.
         eventLoop.execute(batchTask);
       }

@@ -2,7 +2,6 @@ package dev.marisol.proxy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.marisol.controls.Mode;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -18,7 +17,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,8 +41,6 @@ public final class ProxyServer implements AutoCloseable {
    */
   private static final int ACCEPT_QUEUE_LENGTH = 511;
 
-  private static final int MAX_CONNECTION_COUNT = 100_000;
-  private static final int RESERVED_FILE_COUNT = 256;
   private static final long DRAIN_POLL_MILLIS = 10;
 
   private final EventLoopGroup group;
@@ -53,16 +49,19 @@ public final class ProxyServer implements AutoCloseable {
   private final ScheduledExecutorService resolver =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("proxy-resolver", /* daemon= */ true));
-  private final AcceptThrottle throttle =
-      new AcceptThrottle(findMaxConnectionCount(), this::findMinStartDelayNanos);
+  private final SocketBudget sockets;
+  private final AcceptThrottle throttle;
   private @Nullable Channel listener;
   private @Nullable HTTPServer metricsServer;
 
-  private ProxyServer(ProxySettings settings, EventLoopGroup group) throws IOException {
+  private ProxyServer(ProxySettings settings, EventLoopGroup group, SocketBudget sockets)
+      throws IOException {
     this.group = group;
+    this.sockets = sockets;
+    throttle = new AcceptThrottle(sockets.getMaxClientCount(), this::findMinStartDelayNanos);
     List<Upstream> upstreams = new ArrayList<>();
     for (int index = 0; index < settings.upstreams().addresses().size(); index++) {
-      upstreams.add(new Upstream(index, settings, group));
+      upstreams.add(new Upstream(index, settings, group, sockets));
     }
     controls = new ProxyControls(settings, List.copyOf(upstreams));
     controls.metrics.registerGauge(
@@ -79,10 +78,14 @@ public final class ProxyServer implements AutoCloseable {
    * @throws IOException if an address cannot be bound, or a TLS file cannot be used
    */
   public static ProxyServer start(ProxySettings settings) throws IOException {
+    return start(settings, SocketBudget.createForProcess());
+  }
+
+  static ProxyServer start(ProxySettings settings, SocketBudget sockets) throws IOException {
     EventLoopGroup group = Transport.createGroup(settings.eventLoopCount());
     ProxyServer server = null;
     try {
-      server = new ProxyServer(settings, group);
+      server = new ProxyServer(settings, group, sockets);
       server.startLoops();
       server.bindAddresses(settings);
       return server;
@@ -106,10 +109,12 @@ public final class ProxyServer implements AutoCloseable {
       loops.put(
           executor,
           executor
-              .submit(() -> new ProxyLoop((EventLoop) executor, controls))
+              .submit(() -> new ProxyLoop((EventLoop) executor, controls, sockets))
               .syncUninterruptibly()
               .getNow());
     }
+    ProxyLoop watcher = Objects.requireNonNull(loops.get(group.next()));
+    watcher.eventLoop.execute(watcher::watchUpstreams);
   }
 
   private void bindAddresses(ProxySettings settings) throws IOException {
@@ -158,6 +163,7 @@ public final class ProxyServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, @Nullable SslContext tls) {
+    sockets.addClient(channel);
     throttle.addConnectionCount(channel.parent(), 1);
     channel.closeFuture().addListener(closed -> throttle.addConnectionCount(channel.parent(), -1));
     if (tls != null) {
@@ -169,15 +175,6 @@ public final class ProxyServer implements AutoCloseable {
 
   private long findMinStartDelayNanos() {
     return loops.values().stream().mapToLong(ProxyLoop::getStartDelayNanos).min().orElse(0);
-  }
-
-  /** Each client connection may need a second file descriptor for its upstream. */
-  private static int findMaxConnectionCount() {
-    long fileCount =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system.getMaxFileDescriptorCount()
-            : Long.MAX_VALUE;
-    return (int) Math.max(1, Math.min(MAX_CONNECTION_COUNT, (fileCount - RESERVED_FILE_COUNT) / 2));
   }
 
   /** Returns the address that clients connect to. */

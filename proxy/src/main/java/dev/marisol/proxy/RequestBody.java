@@ -7,13 +7,30 @@ import java.util.List;
 
 /**
  * The part of a request's body that the proxy holds: what has not been sent yet, and for an HTTP/2
- * upstream, which can refuse a stream unprocessed, a small body that has.
+ * upstream, which can refuse a stream unprocessed, a copy of what has.
  */
 final class RequestBody {
+  /**
+   * A server grants no window to a stream that it refuses. So this covers a body of any length if
+   * the server's initial window is at most 1 MiB, as it is in nginx, Node.js, Go and gRPC.
+   */
+  private static final int MAX_COPY_BYTES = 2 << 20;
+
+  /** Bounds the copies of large bodies on one event loop. */
+  static final class CopyBudget {
+    private long remainingBytes = 16 << 20;
+  }
+
+  private final CopyBudget budget;
+  private long reservedBytes;
   private final List<HttpContent> contents = new ArrayList<>();
   private long receivedBytes;
   private boolean isComplete;
   private boolean isReplayable = true;
+
+  RequestBody(CopyBudget budget) {
+    this.budget = budget;
+  }
 
   boolean isComplete() {
     return isComplete;
@@ -44,13 +61,25 @@ final class RequestBody {
     for (int index = firstIndex; index < contents.size(); index++) {
       stream.writeContent(contents.get(index).retainedDuplicate());
     }
-    if (!contents.isEmpty() && (!keepsCopy || isFull())) {
+    if (!contents.isEmpty() && !(keepsCopy && tryReserveCopy())) {
       release();
     }
     return contents.size();
   }
 
+  private boolean tryReserveCopy() {
+    long addedBytes = isFull() ? receivedBytes - reservedBytes : 0;
+    if (!isReplayable || receivedBytes > MAX_COPY_BYTES || addedBytes > budget.remainingBytes) {
+      return false;
+    }
+    budget.remainingBytes -= addedBytes;
+    reservedBytes += addedBytes;
+    return true;
+  }
+
   void release() {
+    budget.remainingBytes += reservedBytes;
+    reservedBytes = 0;
     isReplayable = false;
     contents.forEach(HttpContent::release);
     contents.clear();

@@ -106,7 +106,7 @@ final class RequestRewriter {
   }
 
   /** Rewrites the headers of {@code head}, which {@link #findProblem} has accepted. */
-  ClientRequest rewriteRequest(HttpRequest head, boolean hasBody) {
+  ClientRequest rewriteRequest(HttpRequest head, boolean hasBody, boolean isFurtherStream) {
     HeaderList headers = HeaderList.of(head);
     boolean isWebSocket =
         !hasBody
@@ -128,7 +128,7 @@ final class RequestRewriter {
       headers.addValid(FORWARDED_FOR, clientAddress);
     }
     head.setProtocolVersion(HttpVersion.HTTP_1_1);
-    return new ClientRequest(head, hasBody, isWebSocket);
+    return new ClientRequest(head, hasBody, isWebSocket, isFurtherStream);
   }
 
   private void addForwardingHeaders(HeaderList headers) {

@@ -13,10 +13,16 @@ import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
 
 /** Creates the TLS contexts of both sides. */
 final class TlsContexts {
+  /** A host name of one label, as {@link SNIHostName} accepts it. */
+  private static final Pattern SINGLE_LABEL =
+      Pattern.compile("\\p{Alnum}(?:[\\p{Alnum}-]{0,61}\\p{Alnum})?");
+
   private TlsContexts() {}
 
   static SslContext createServerContext(ProxySettings.Tls tls) throws IOException {
@@ -69,10 +75,14 @@ final class TlsContexts {
   }
 
   /** Returns a context that offers only {@code protocol}, and checks the server's name. */
-  static SslContext createClientContext(ProxySettings.Upstreams upstreams, String protocol)
-      throws IOException {
+  static SslContext createClientContext(
+      ProxySettings.Upstreams upstreams, String host, String protocol) throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forClient().applicationProtocolConfig(createAlpn(protocol));
+    // Netty itself names only a host with a dot, and a container's name has none.
+    if (SINGLE_LABEL.matcher(host).matches()) {
+      builder.serverName(new SNIHostName(host));
+    }
     Path caFile = upstreams.caFile();
     try {
       if (!upstreams.verifiesCertificates()) {

@@ -1,6 +1,5 @@
 package dev.marisol.proxy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Scheduler;
@@ -17,6 +16,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
@@ -27,7 +27,6 @@ import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,36 +36,39 @@ import org.slf4j.LoggerFactory;
 final class Upstream implements EndpointSelector.Candidate, FailureDetector.Target {
   private static final Logger LOGGER = LoggerFactory.getLogger(Upstream.class);
 
-  /**
-   * The backlog that one open request stands for. At the selector's scale of 50 ms, an upstream
-   * with 4 more open requests than another begins to lose traffic, and with 20 more gets none.
-   */
-  private static final long BACKLOG_NANOS_PER_REQUEST = MILLISECONDS.toNanos(3);
-
   private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_CONNECT_TIMEOUT = Duration.ofMillis(250);
   private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
 
+  /** A socket's remote address can differ from it: 0.0.0.0 connects to 127.0.0.1. */
+  private static final AttributeKey<InetAddress> HOST_ADDRESS =
+      AttributeKey.valueOf(Upstream.class, "hostAddress");
+
   final int index;
   final UpstreamAddress address;
   final AsciiString authority;
+  final UpstreamLoad load = new UpstreamLoad();
   private final EventLoopGroup group;
   private final int connectTimeoutMillis;
   private final @Nullable SslContext http1Context;
   private final @Nullable SslContext http2Context;
   private final FailureDetector detector;
-  private final AtomicInteger openCount = new AtomicInteger();
+  private final SocketBudget sockets;
+  private final boolean usesHttp2;
   private volatile List<InetAddress> hostAddresses = List.of();
 
   /** The address of the host that accepted the latest connection. */
-  private volatile int preferredIndex;
+  private volatile @Nullable InetAddress preferredAddress;
 
   private volatile long nextLogNanos = System.nanoTime();
 
-  Upstream(int index, ProxySettings settings, EventLoopGroup group) throws IOException {
+  Upstream(int index, ProxySettings settings, EventLoopGroup group, SocketBudget sockets)
+      throws IOException {
     ProxySettings.Upstreams upstreams = settings.upstreams();
     this.index = index;
     this.group = group;
+    this.sockets = sockets;
+    usesHttp2 = upstreams.usesHttp2();
     address = upstreams.addresses().get(index);
     authority = new AsciiString(address.getAuthority());
     http1Context = createContext(address, upstreams, ApplicationProtocolNames.HTTP_1_1);
@@ -85,7 +87,9 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
   private static @Nullable SslContext createContext(
       UpstreamAddress address, ProxySettings.Upstreams upstreams, String protocol)
       throws IOException {
-    return address.usesTls() ? TlsContexts.createClientContext(upstreams, protocol) : null;
+    return address.usesTls()
+        ? TlsContexts.createClientContext(upstreams, address.host(), protocol)
+        : null;
   }
 
   /** Looks up the host's addresses, and keeps the previous ones if that fails. Blocks. */
@@ -109,6 +113,9 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
         unused -> {
           if (!result.isSuccess()) {
             logFailure(result.cause());
+          }
+          // A server that speaks only HTTP/2 refuses the handshake of a WebSocket, and is healthy.
+          if (!result.isSuccess() && usesHttp2 == this.usesHttp2) {
             detector.recordDisconnect();
           }
         });
@@ -122,7 +129,10 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
             }
           });
     }
-    openSocket(eventLoop, hostAddresses, preferredIndex, /* attemptIndex= */ 0, socket);
+    List<InetAddress> candidates = hostAddresses;
+    InetAddress preferred = preferredAddress;
+    int firstIndex = preferred == null ? 0 : Math.max(0, candidates.indexOf(preferred));
+    openSocket(eventLoop, candidates, firstIndex, /* attemptIndex= */ 0, socket);
     return result;
   }
 
@@ -151,7 +161,7 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
     connection.addListener(
         unused -> {
           if (connection.isSuccess()) {
-            preferredIndex = addressIndex;
+            preferredAddress = candidates.get(addressIndex);
             result.setSuccess(connection.channel());
           } else if (attemptIndex + 1 < candidates.size()) {
             openSocket(eventLoop, candidates, firstIndex, attemptIndex + 1, result);
@@ -174,9 +184,14 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
             .option(ChannelOption.SO_KEEPALIVE, true)
             // A server may answer an upload early and close. Its response must still be read.
             .option(ChannelOption.AUTO_CLOSE, false)
+            .attr(HOST_ADDRESS, target.getAddress())
             .handler(new ClosingHandler())
             .register();
-    return registration.cause() == null ? registration.channel().connect(target) : registration;
+    if (registration.cause() != null) {
+      return registration;
+    }
+    sockets.addUpstream(registration.channel());
+    return registration.channel().connect(target);
   }
 
   private void logFailure(Throwable cause) {
@@ -191,9 +206,14 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
     }
   }
 
-  /** Adds {@code change} to the number of requests that await a response. */
-  void addOpenCount(int change) {
-    openCount.addAndGet(change);
+  /** Returns the address that {@link #connect} chose for {@code channel}. */
+  static InetAddress getHostAddress(Channel channel) {
+    return channel.attr(HOST_ADDRESS).get();
+  }
+
+  /** Returns whether the host name still resolves to {@code hostAddress}. */
+  boolean isCurrentAddress(InetAddress hostAddress) {
+    return hostAddresses.contains(hostAddress);
   }
 
   void stop() {
@@ -208,7 +228,7 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
 
   @Override
   public long getBacklogNanos() {
-    return BACKLOG_NANOS_PER_REQUEST * openCount.get();
+    return load.getBacklogNanos();
   }
 
   /** HTTP has no request that a server never queues, so the probe is a connection attempt. */
@@ -219,7 +239,7 @@ final class Upstream implements EndpointSelector.Candidate, FailureDetector.Targ
   }
 
   private void probeConnection(EventLoop eventLoop, Runnable onReply) {
-    Future<Channel> connection = connect(eventLoop, /* usesHttp2= */ false);
+    Future<Channel> connection = connect(eventLoop, usesHttp2);
     connection.addListener(
         unused -> {
           if (connection.isSuccess()) {

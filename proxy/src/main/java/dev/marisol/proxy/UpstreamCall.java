@@ -28,6 +28,10 @@ final class UpstreamCall implements UpstreamListener {
   private final ClientRequest request;
   private final @Nullable RequestBody body;
   private final Route attempts = new Route();
+
+  /** A declared long poll is no load for its upstream. */
+  private final boolean isLongPoll;
+
   private RequestContext context;
 
   /** The upstream of the current attempt, until the head of its response arrives. */
@@ -45,12 +49,14 @@ final class UpstreamCall implements UpstreamListener {
       Exchange exchange,
       ClientRequest request,
       @Nullable RequestBody body,
-      RequestContext context) {
+      RequestContext context,
+      boolean isLongPoll) {
     this.loop = loop;
     this.exchange = exchange;
     this.request = request;
     this.body = body;
     this.context = context;
+    this.isLongPoll = isLongPoll;
     controls = loop.controls;
   }
 
@@ -64,7 +70,9 @@ final class UpstreamCall implements UpstreamListener {
   private void startAttempt() {
     UpstreamPool pool = loop.selectPool(attempts);
     awaitedUpstream = pool.upstream;
-    pool.upstream.addOpenCount(1);
+    if (!isLongPoll) {
+      pool.upstream.load.addRequest();
+    }
     nextContentIndex = 0;
     pool.openStream(this);
     if (stream == null) {
@@ -164,7 +172,7 @@ final class UpstreamCall implements UpstreamListener {
           code == HttpResponseStatus.BAD_GATEWAY.code()
               || (code == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
                   && !head.headers().contains(HttpHeaderNames.RETRY_AFTER));
-      endAttempt(/* hasFailed= */ head.status().codeClass() == HttpStatusClass.SERVER_ERROR);
+      recordHead(/* hasFailed= */ head.status().codeClass() == HttpStatusClass.SERVER_ERROR);
       if (isUnavailable && controls.upstreams.size() > 1 && tryAcquireRetry()) {
         abortStream();
         startAttempt();
@@ -190,7 +198,7 @@ final class UpstreamCall implements UpstreamListener {
   @Override
   public void onSwitchingProtocols(HttpResponse head, Channel channel) {
     stream = null;
-    endAttempt(/* hasFailed= */ false);
+    recordHead(/* hasFailed= */ false);
     exchange.onSwitchingProtocols(head, channel);
   }
 
@@ -246,17 +254,29 @@ final class UpstreamCall implements UpstreamListener {
     return true;
   }
 
+  private void recordHead(boolean hasFailed) {
+    if (awaitedUpstream != null) {
+      awaitedUpstream.load.recordAnswer();
+    }
+    endAttempt(hasFailed);
+    writeBody(); // This releases the copy, which no further attempt can need.
+  }
+
   void recordTimeout() {
     endAttempt(/* hasFailed= */ true);
   }
 
   /** Ends the current attempt, if any, without a verdict on its upstream. */
   void cancel() {
-    if (awaitedUpstream != null) {
-      awaitedUpstream.addOpenCount(-1);
-      awaitedUpstream = null;
-    }
+    leaveUpstream();
     abortStream();
+  }
+
+  private void leaveUpstream() {
+    if (awaitedUpstream != null && !isLongPoll) {
+      awaitedUpstream.load.removeRequest();
+    }
+    awaitedUpstream = null;
   }
 
   private void endAttempt(boolean hasFailed) {
@@ -264,8 +284,7 @@ final class UpstreamCall implements UpstreamListener {
     if (upstream == null) {
       return;
     }
-    awaitedUpstream = null;
-    upstream.addOpenCount(-1);
+    leaveUpstream();
     if (hasFailed) {
       controls.selector.recordFailure(upstream.index);
     } else {

@@ -3,9 +3,10 @@ package dev.marisol.proxy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -21,7 +22,10 @@ final class UpstreamPool {
    * A burst of HTTP/2 streams would otherwise open a connection for each, and overflow the server's
    * accept queue. The rest take the next connection that is free.
    */
-  private static final int MAX_CONNECTING_COUNT = 128;
+  static final int MAX_CONNECTING_COUNT = 128;
+
+  /** The limit of nginx for one header field. */
+  private static final int MAX_SHARED_HEAD_BYTES = 8 << 10;
 
   final Upstream upstream;
   private final ProxyLoop loop;
@@ -32,13 +36,14 @@ final class UpstreamPool {
   private final Queue<UpstreamListener> http1Waiters = new ArrayDeque<>();
   private int connectingCount;
 
-  private final List<Http2UpstreamConnection> http2Connections = new ArrayList<>();
-  private final Queue<UpstreamListener> http2Waiters = new ArrayDeque<>();
-  private boolean isConnectingHttp2;
+  private final Http2Pool sharedPool;
+  private final Http2Pool exclusivePool;
 
   UpstreamPool(ProxyLoop loop, Upstream upstream) {
     this.loop = loop;
     this.upstream = upstream;
+    sharedPool = new Http2Pool(loop, upstream, Http2UpstreamConnection.MAX_STREAM_COUNT);
+    exclusivePool = new Http2Pool(loop, upstream, /* maxStreamCount= */ 1);
     loop.addMember(LoopMember.of(this::closeExpiredConnections));
   }
 
@@ -46,9 +51,11 @@ final class UpstreamPool {
   void openStream(UpstreamListener listener) {
     ClientRequest request = listener.getRequest();
     if (loop.controls.settings.upstreams().usesHttp2() && !request.isWebSocket()) {
-      http2Waiters.add(listener);
-      serveHttp2Waiters();
+      (needsOwnConnection(request) ? exclusivePool : sharedPool).openStream(listener);
       return;
+    }
+    while (!idleConnections.isEmpty() && !idleConnections.getFirst().hasCurrentAddress()) {
+      idleConnections.getFirst().abort();
     }
     Http1UpstreamConnection idle = idleConnections.peekFirst();
     if (idle != null) {
@@ -58,13 +65,35 @@ final class UpstreamPool {
         idleConnections.removeFirst().openStream(listener, mayBeStale);
         return;
       }
+      idleConnections.getLast().abort(); // The new connection replaces it.
     }
-    if (connectingCount < MAX_CONNECTING_COUNT) {
-      connectHttp1(listener);
-    } else {
+    if (connectingCount == MAX_CONNECTING_COUNT) {
       listener.setWaitingInPool(true);
       http1Waiters.add(listener);
+    } else if (loop.tryReserveSocket(request)) {
+      connectHttp1(listener);
+    } else {
+      listener.onNotProcessed();
     }
+  }
+
+  /**
+   * Some servers end a whole HTTP/2 connection for a head that is too large. In others, one large
+   * body that the application does not read uses up the connection's window.
+   */
+  private static boolean needsOwnConnection(ClientRequest request) {
+    HttpRequest head = request.head();
+    return head.uri().length() + HeaderList.of(head).getEncodedLength() > MAX_SHARED_HEAD_BYTES
+        || (request.hasBody() && HttpUtil.getContentLength(head, 0L) > Limits.MAX_BUFFERED_BYTES);
+  }
+
+  /** Closes a connection that carries no request, and returns whether there was one. */
+  boolean tryCloseIdleConnection() {
+    if (idleConnections.isEmpty()) {
+      return exclusivePool.tryCloseIdleConnection();
+    }
+    idleConnections.getLast().abort();
+    return true;
   }
 
   private void connectHttp1(UpstreamListener listener) {
@@ -85,9 +114,11 @@ final class UpstreamPool {
           } else {
             connection.returnToPool();
           }
-          UpstreamListener waiter = pollHttp1Waiter();
-          if (waiter != null) {
-            connectHttp1(waiter);
+          while (connectingCount < MAX_CONNECTING_COUNT && !http1Waiters.isEmpty()) {
+            UpstreamListener waiter = pollHttp1Waiter();
+            if (waiter != null) {
+              openStream(waiter);
+            }
           }
         });
   }
@@ -103,7 +134,7 @@ final class UpstreamPool {
     return waiter;
   }
 
-  private static void failWaiters(Queue<UpstreamListener> waiters) {
+  static void failWaiters(Queue<UpstreamListener> waiters) {
     List<UpstreamListener> failed = List.copyOf(waiters);
     waiters.clear();
     for (UpstreamListener waiter : failed) {
@@ -122,7 +153,11 @@ final class UpstreamPool {
   }
 
   void removeIdleConnection(Http1UpstreamConnection connection) {
-    idleConnections.removeLastOccurrence(connection);
+    if (idleConnections.peekFirst() == connection) {
+      idleConnections.removeFirst();
+    } else {
+      idleConnections.removeLastOccurrence(connection);
+    }
   }
 
   private void closeExpiredConnections(long nowNanos) {
@@ -130,56 +165,7 @@ final class UpstreamPool {
         && nowNanos - idleConnections.getLast().getIdleSinceNanos() >= Limits.UPSTREAM_IDLE_NANOS) {
       idleConnections.removeLast().abort();
     }
-    http2Connections.removeIf(connection -> connection.closeIfIdle(nowNanos));
-  }
-
-  private void serveHttp2Waiters() {
-    while (!http2Waiters.isEmpty()) {
-      Http2UpstreamConnection connection = findHttp2Connection();
-      if (connection == null) {
-        connectHttp2();
-        return;
-      }
-      UpstreamListener listener = http2Waiters.remove();
-      if (listener.needsStream()) {
-        connection.openStream(listener);
-      }
-    }
-  }
-
-  private @Nullable Http2UpstreamConnection findHttp2Connection() {
-    for (Http2UpstreamConnection connection : http2Connections) {
-      if (connection.canOpenStream()) {
-        return connection;
-      }
-    }
-    return null;
-  }
-
-  private void connectHttp2() {
-    if (isConnectingHttp2) {
-      return;
-    }
-    isConnectingHttp2 = true;
-    Future<Channel> channel = upstream.connect(loop.eventLoop, /* usesHttp2= */ true);
-    channel.addListener(
-        unused -> {
-          if (channel.isSuccess()) {
-            Http2UpstreamConnection.install(
-                channel.getNow(), loop, upstream, this::endHttp2Connect);
-          } else {
-            endHttp2Connect(null);
-          }
-        });
-  }
-
-  private void endHttp2Connect(@Nullable Http2UpstreamConnection connection) {
-    isConnectingHttp2 = false;
-    if (connection != null) {
-      http2Connections.add(connection);
-      serveHttp2Waiters();
-    } else {
-      failWaiters(http2Waiters);
-    }
+    sharedPool.checkTimeouts(nowNanos);
+    exclusivePool.checkTimeouts(nowNanos);
   }
 }

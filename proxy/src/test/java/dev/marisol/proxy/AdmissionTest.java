@@ -13,6 +13,7 @@ import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import dev.marisol.proxy.RawConnection.Head;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,13 +54,13 @@ class AdmissionTest {
         .isEqualTo("{\"status\":429,\"code\":\"shed\",\"detail\":\"deadline_expired\"}");
     assertThat(client.writeGet("/healthz", expired).readStatus()).isEqualTo(200);
     assertThat(client.writeGet("/", "Request-Timeout-Ms: soon").readStatus()).isEqualTo(400);
-    try (ControlSocket unused = ControlSocket.open(port, proxy::setMode)) {
-      assertThat(ControlSocket.switchMode(port, Mode.OBSERVE_ONLY)).isEqualTo(1);
+    try (ControlSocket unused = ControlSocket.open(proxy.getAddress(), proxy::setMode)) {
+      assertThat(ControlSocket.switchMode(/* host= */ null, port, Mode.OBSERVE_ONLY)).isEqualTo(1);
       assertThat(client.writeGet("/", expired).readStatus()).isEqualTo(200);
-      assertThat(ControlSocket.switchMode(port, Mode.OFF)).isEqualTo(1);
+      assertThat(ControlSocket.switchMode(/* host= */ null, port, Mode.OFF)).isEqualTo(1);
       assertThat(client.writeGet("/", expired).readStatus()).isEqualTo(200);
     }
-    assertThat(ControlSocket.switchMode(port, Mode.ENFORCE)).isZero();
+    assertThat(ControlSocket.switchMode(/* host= */ null, port, Mode.ENFORCE)).isZero();
     assertThat(readMetric(proxy, "shed_total")).isEqualTo(2);
   }
 
@@ -85,9 +87,26 @@ class AdmissionTest {
   }
 
   @Test
+  void switchesOnlyTheNamedOneOfSeveralProxiesOnAPort() throws IOException {
+    int port = proxy.getAddress().getPort();
+    InetSocketAddress otherAddress = new InetSocketAddress("127.0.0.2", port);
+    List<String> switches = new CopyOnWriteArrayList<>();
+    try (ControlSocket unusedFirst =
+            ControlSocket.open(proxy.getAddress(), mode -> switches.add("first"));
+        ControlSocket unusedSecond =
+            ControlSocket.open(otherAddress, mode -> switches.add("second"))) {
+      assertThatThrownBy(() -> ControlSocket.switchMode(/* host= */ null, port, Mode.OFF))
+          .hasMessageContaining("127.0.0.1 and 127.0.0.2");
+      assertThat(ControlSocket.switchMode(otherAddress.getAddress(), port, Mode.OFF)).isEqualTo(1);
+    }
+
+    assertThat(switches).containsExactly("second");
+  }
+
+  @Test
   void controlSocketIsInADirectoryOfItsOwnerAlone() throws IOException {
     int port = proxy.getAddress().getPort();
-    try (ControlSocket unused = ControlSocket.open(port, mode -> {});
+    try (ControlSocket unused = ControlSocket.open(proxy.getAddress(), mode -> {});
         DirectoryStream<Path> directories =
             Files.newDirectoryStream(
                 Path.of(System.getProperty("java.io.tmpdir")), "marisol-proxy-" + port + "-*")) {

@@ -79,6 +79,15 @@ final class Http2Frames {
     return connection.writeText(createFrame(Http2FrameTypes.SETTINGS, 0, 0, ""));
   }
 
+  /** Acts as a server that answers the head of each request with {@code status}. */
+  static void serveRequests(RawConnection connection, int status) throws IOException {
+    startServer(connection);
+    while (true) {
+      int streamId = readFrame(connection, Http2FrameTypes.HEADERS).streamId();
+      connection.writeText(createHeaders(streamId, ":status=" + status, true));
+    }
+  }
+
   /** Reads the peer's settings, and returns the initial window of a stream. */
   static int readInitialWindow(RawConnection connection) throws IOException {
     ByteBuffer settings =
@@ -98,6 +107,15 @@ final class Http2Frames {
         header.get(),
         header.getInt(),
         connection.readText(lengthAndType >>> 8));
+  }
+
+  /** Returns the payloads of the next DATA frames, once they have at least {@code length} bytes. */
+  static String readData(RawConnection connection, int length) throws IOException {
+    StringBuilder data = new StringBuilder();
+    while (data.length() < length) {
+      data.append(readFrame(connection, Http2FrameTypes.DATA).payload());
+    }
+    return data.toString();
   }
 
   /** Skips to the next frame that has one of {@code types}. */

@@ -63,9 +63,7 @@ class IdleTimeoutTest {
         Http2Frames.startClient(fixture.connect(startDownloadProxy(70_000)))
             .writeText(Http2Frames.createRequest(1, ":method=GET,:path=/", null))
             .writeText(createFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 1 << 20));
-    for (int length = 0; length < Http2CodecUtil.DEFAULT_WINDOW_SIZE; ) {
-      length += readFrame(client, Http2FrameTypes.DATA).payload().length();
-    }
+    Http2Frames.readData(client, Http2CodecUtil.DEFAULT_WINDOW_SIZE);
     for (int index = 0; index < SLOW_READ_COUNT; index++) {
       client.writeText(createFrame(Http2FrameTypes.WINDOW_UPDATE, 1, 1));
       assertThat(readFrame(client, Http2FrameTypes.DATA, Http2FrameTypes.RST_STREAM).payload())

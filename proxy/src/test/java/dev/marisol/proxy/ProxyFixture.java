@@ -57,6 +57,8 @@ final class ProxyFixture implements AfterEachCallback {
     @Nullable Path caFile;
     boolean verifiesCertificates = true;
     boolean rewritesHost;
+    UpstreamAddress.Resolver resolver = InetAddress::getAllByName;
+    SocketBudget sockets = SocketBudget.createForProcess();
     boolean trustsForwardedHeaders;
     List<RoutePattern> critical = List.of();
     List<RoutePattern> longPoll = List.of();
@@ -85,8 +87,8 @@ final class ProxyFixture implements AfterEachCallback {
     final ServerSocket socket;
     final AtomicInteger requestCount = new AtomicInteger();
 
-    private TestUpstream(int port) throws IOException {
-      socket = register(new ServerSocket(port, 1024, LOOPBACK));
+    private TestUpstream(InetAddress address, int port) throws IOException {
+      socket = register(new ServerSocket(port, 1024, address));
       socket.setSoTimeout(RawConnection.TIMEOUT_MILLIS);
     }
 
@@ -133,7 +135,11 @@ final class ProxyFixture implements AfterEachCallback {
   }
 
   TestUpstream createUpstream(int port) throws IOException {
-    return new TestUpstream(port);
+    return createUpstream(LOOPBACK, port);
+  }
+
+  TestUpstream createUpstream(InetAddress address, int port) throws IOException {
+    return new TestUpstream(address, port);
   }
 
   /** Returns a bound socket that does not listen, so that its port refuses connections. */
@@ -163,33 +169,41 @@ final class ProxyFixture implements AfterEachCallback {
   ProxyServer startProxy(Consumer<Options> customizer, String... upstreams) throws IOException {
     Options options = new Options();
     customizer.accept(options);
-    return register(
-        ProxyServer.start(
-            new ProxySettings(
-                new InetSocketAddress(LOOPBACK, 0),
-                options.tls,
-                new ProxySettings.Upstreams(
-                    Arrays.stream(upstreams).map(UpstreamAddress::parse).toList(),
-                    options.usesHttp2,
-                    options.caFile,
-                    options.verifiesCertificates,
-                    options.rewritesHost),
-                new ProxySettings.Routes(
-                    ProxySettings.Routes.DEFAULT_EXEMPT,
-                    options.critical,
-                    List.of(),
-                    options.longPoll,
-                    options.coalesced),
-                options.clients,
-                options.timeout,
-                ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
-                options.idleTimeout,
-                Mode.ENFORCE,
-                options.trustsForwardedHeaders
-                    ? ProxySettings.ForwardingHeaders.EXTEND
-                    : ProxySettings.ForwardingHeaders.REPLACE,
-                options.metricsAddress,
-                options.eventLoopCount)));
+    return register(ProxyServer.start(createSettings(options, upstreams), options.sockets));
+  }
+
+  static ProxySettings createSettings(Options options, String... upstreams) {
+    return new ProxySettings(
+        new InetSocketAddress(LOOPBACK, 0),
+        options.tls,
+        new ProxySettings.Upstreams(
+            Arrays.stream(upstreams)
+                .map(UpstreamAddress::parse)
+                .map(
+                    parsed ->
+                        new UpstreamAddress(
+                            parsed.host(), parsed.port(), parsed.usesTls(), options.resolver))
+                .toList(),
+            options.usesHttp2,
+            options.caFile,
+            options.verifiesCertificates,
+            options.rewritesHost),
+        new ProxySettings.Routes(
+            ProxySettings.Routes.DEFAULT_EXEMPT,
+            options.critical,
+            List.of(),
+            options.longPoll,
+            options.coalesced),
+        options.clients,
+        options.timeout,
+        ProxySettings.DEFAULT_HEALTHY_TIMEOUT_SHARE,
+        options.idleTimeout,
+        Mode.ENFORCE,
+        options.trustsForwardedHeaders
+            ? ProxySettings.ForwardingHeaders.EXTEND
+            : ProxySettings.ForwardingHeaders.REPLACE,
+        options.metricsAddress,
+        options.eventLoopCount);
   }
 
   static String getAddress(ProxyServer proxy) {

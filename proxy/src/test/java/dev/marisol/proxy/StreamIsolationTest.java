@@ -3,6 +3,8 @@ package dev.marisol.proxy;
 import static dev.marisol.proxy.Http2Frames.createFrame;
 import static dev.marisol.proxy.Http2Frames.createHeaders;
 import static dev.marisol.proxy.Http2Frames.readFrame;
+import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Mode;
@@ -14,9 +16,12 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No HTTP/2 stream may stall or fail the others of its connection. */
 class StreamIsolationTest {
@@ -81,6 +86,69 @@ class StreamIsolationTest {
       }
     }
     return sentBytes;
+  }
+
+  /** Like Netty's and nghttp2's servers, this one ends a connection that has too many resets. */
+  @Test
+  void keepsAWriteWhileOtherClientsCancelManyRequests() throws Exception {
+    RawConnection client = fixture.connect(proxy).writeLines(WRITE);
+    RawConnection server = Http2Frames.startServer(upstream.accept());
+    int id = readFrame(server, Http2FrameTypes.DATA).streamId();
+    Semaphore arrivals = new Semaphore(0);
+    var unused = runInBackground(() -> countRequests(server, arrivals));
+    upstream.serveConnections(other -> countRequests(Http2Frames.startServer(other), arrivals));
+
+    for (int index = 0; index < 300; index++) {
+      try (RawConnection cancelled = fixture.connect(proxy)) {
+        cancelled.writeGet("/");
+        assertThat(arrivals.tryAcquire(RawConnection.TIMEOUT_MILLIS, MILLISECONDS)).isTrue();
+      }
+    }
+
+    server.writeText(createHeaders(id, ":status=201", true));
+    assertThat(client.readStatus()).isEqualTo(201);
+  }
+
+  private static Void countRequests(RawConnection server, Semaphore arrivals) throws IOException {
+    try (server) {
+      for (int resetCount = 0; resetCount <= 200; ) {
+        if (readFrame(server, Http2FrameTypes.HEADERS, Http2FrameTypes.RST_STREAM).type()
+            == Http2FrameTypes.HEADERS) {
+          arrivals.release();
+        } else {
+          resetCount++;
+        }
+      }
+    }
+    return null;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cookie: #\n", "Content-Length: 1000000\n"})
+  void givesALargeHeadOrBodyAConnectionOfItsOwn(String header) throws IOException {
+    fixture.connect(proxy).writeLines(WRITE);
+    readFrame(Http2Frames.startServer(upstream.accept()), Http2FrameTypes.DATA);
+
+    fixture
+        .connect(proxy)
+        .writeLines("POST / HTTP/1.1\nHost: a\n" + header.replace("#", "x".repeat(9000)) + "\n");
+    assertThat(
+            readFrame(Http2Frames.startServer(upstream.accept()), Http2FrameTypes.HEADERS)
+                .streamId())
+        .isPositive();
+  }
+
+  @Test
+  void sendsNoBodyOnAnUpstreamConnectionWhoseWindowAnotherUploadHasUsedUp() throws IOException {
+    fixture
+        .connect(proxy)
+        .writeLines("POST / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n10000\n")
+        .writeText("x".repeat(0x10000));
+    Http2Frames.readData(
+        Http2Frames.startServer(upstream.accept()), Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+
+    fixture.connect(proxy).writeLines(WRITE);
+    assertThat(Http2Frames.readData(Http2Frames.startServer(upstream.accept()), 2)).isEqualTo("{}");
   }
 
   @Test

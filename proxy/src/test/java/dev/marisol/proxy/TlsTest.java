@@ -2,6 +2,8 @@ package dev.marisol.proxy;
 
 import static dev.marisol.proxy.ProxyFixture.createCertificate;
 import static dev.marisol.proxy.ProxyFixture.getAddress;
+import static dev.marisol.proxy.ProxyFixture.readMetric;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +13,12 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.EOFException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -89,6 +95,53 @@ class TlsTest {
       socket.close();
       assertThatThrownBy(() -> client.readBody(response)).isInstanceOf(EOFException.class);
     }
+  }
+
+  @Test
+  void namesAHostWithoutADotInTheHandshake() throws Exception {
+    ProxySettings.Tls identity = createCertificate(directory, "DNS:backend");
+    TestUpstream upstream = fixture.createUpstream();
+    fixture
+        .connect(
+            fixture.startProxy(
+                options -> {
+                  options.caFile = identity.certificateFile();
+                  options.resolver = name -> new InetAddress[] {upstream.socket.getInetAddress()};
+                },
+                "https://backend:" + upstream.socket.getLocalPort()))
+        .writeGet("/");
+
+    SSLSocket server = startTlsServer(upstream.accept().socket, identity);
+    assertThat(((ExtendedSSLSession) server.getSession()).getRequestedServerNames())
+        .containsExactly(new SNIHostName("backend"));
+  }
+
+  @Test
+  void findsARestartedUpstreamThatSpeaksOnlyHttp2Healthy() throws Exception {
+    ProxySettings.Tls identity = createCertificate(directory, "IP:127.0.0.1");
+    Socket reserved = fixture.reservePort();
+    ProxyServer proxy =
+        fixture.startProxy(
+            options -> {
+              options.caFile = identity.certificateFile();
+              options.usesHttp2 = true;
+            },
+            "https://127.0.0.1:" + reserved.getLocalPort());
+    assertThat(fixture.connect(proxy).writeGet("/").readStatus()).isEqualTo(502);
+    assertThat(readMetric(proxy, "upstream_up")).isZero();
+
+    reserved.close();
+    fixture
+        .createUpstream(reserved.getLocalPort())
+        .serveConnections(
+            connection -> {
+              SSLSocket server = startTlsServer(connection.socket, identity);
+              SSLParameters parameters = server.getSSLParameters();
+              parameters.setApplicationProtocols(new String[] {"h2"});
+              server.setSSLParameters(parameters);
+              server.getInputStream().readAllBytes();
+            });
+    waitUntil(() -> readMetric(proxy, "upstream_up") == 1);
   }
 
   private static SSLSocket startTlsServer(Socket socket, ProxySettings.Tls identity)

@@ -3,6 +3,7 @@ package dev.marisol.controls.routing;
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -114,6 +115,15 @@ public final class EndpointSelector {
    */
   public void setPartitions(List<Integer> firstIndexes) {
     partitions = Partition.createAll(firstIndexes, candidates.length);
+  }
+
+  /**
+   * Makes all endpoints one cell, until {@link #setPartitions} is called. A call then avoids a
+   * whole run of busy or failing neighbours, at the price of connections to every endpoint.
+   */
+  public void mergeCells() {
+    int count = candidates.length;
+    partitions = Collections.nCopies(count, new Partition(0, count, count));
   }
 
   /** Sets whether failures add to an endpoint's cost, as they do by default. */

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The {@code size} endpoints of an {@link EndpointSelector} from the index {@code start}. */
-record Partition(int start, int size) {
+/**
+ * The {@code size} endpoints of an {@link EndpointSelector} from the index {@code start}, in cells
+ * of up to {@code maxCellSize}.
+ */
+record Partition(int start, int size, int maxCellSize) {
   /** Returns the partition of each endpoint, by index. */
   static List<Partition> createAll(List<Integer> firstIndexes, int endpointCount) {
     List<Partition> partitions = new ArrayList<>(endpointCount);
@@ -15,7 +18,9 @@ record Partition(int start, int size) {
       if (start != partitions.size() || end <= start || end > endpointCount) {
         break;
       }
-      partitions.addAll(Collections.nCopies(end - start, new Partition(start, end - start)));
+      partitions.addAll(
+          Collections.nCopies(
+              end - start, new Partition(start, end - start, EndpointSelector.MAX_CELL_SIZE)));
     }
     if (partitions.size() != endpointCount || firstIndexes.contains(endpointCount)) {
       throw new IllegalArgumentException(
@@ -28,7 +33,7 @@ record Partition(int start, int size) {
   }
 
   int getCellSize() {
-    return Math.min(EndpointSelector.MAX_CELL_SIZE, size);
+    return Math.min(maxCellSize, size);
   }
 
   /** Returns the first index of the cell of {@code index}. The last two cells may overlap. */

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.controls.Mode;
 import dev.marisol.proxy.ControlSocket;
 import dev.marisol.proxy.ProxyServer;
 import dev.marisol.proxy.ProxySettings;
@@ -220,19 +221,33 @@ final class ProxyCommand implements Callable<Integer> {
   static final class SwitchCommand implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
-    @Parameters(index = "0", paramLabel = "PORT", description = "The port of its --listen.")
-    private int port;
+    @Parameters(
+        index = "0",
+        paramLabel = "[HOST:]PORT",
+        description = "Its --listen. HOST is needed if several proxies use the port.")
+    private String address = "";
 
     @Parameters(index = "1", paramLabel = "MODE", description = "enforce, observe-only or off.")
     private String modeName = "";
 
     @Override
     public Integer call() throws IOException {
-      if (ControlSocket.switchMode(port, ProxyConfiguration.parseMode("MODE", modeName)) == 0) {
-        throw new ParameterException(
-            spec.commandLine(), "no proxy that you started listens on port " + port);
+      Mode mode = ProxyConfiguration.parseMode("MODE", modeName);
+      boolean hasHost = !StringUtils.isNumeric(address);
+      InetSocketAddress parsed =
+          ProxyConfiguration.parseSocketAddress(
+              "[HOST:]PORT", hasHost ? address : "0.0.0.0:" + address);
+      String description = hasHost ? address : "port " + address;
+      try {
+        if (ControlSocket.switchMode(hasHost ? parsed.getAddress() : null, parsed.getPort(), mode)
+            == 0) {
+          throw new ParameterException(
+              spec.commandLine(), "no proxy that you started listens on " + description);
+        }
+      } catch (IllegalArgumentException ambiguous) {
+        throw new ParameterException(spec.commandLine(), ambiguous.getMessage(), ambiguous);
       }
-      spec.commandLine().getOut().printf("The proxy on port %d is in mode %s.%n", port, modeName);
+      spec.commandLine().getOut().printf("The proxy on %s is in mode %s.%n", description, modeName);
       return ExitStatus.EXPECTED;
     }
   }
@@ -257,7 +272,7 @@ final class ProxyCommand implements Callable<Integer> {
     }
     ControlSocket control =
         ControlSocket.open(
-            server.getAddress().getPort(),
+            server.getAddress(),
             mode -> {
               server.setMode(mode);
               out.printf("Switched to mode %s.%n", ProxyConfiguration.formatMode(mode));

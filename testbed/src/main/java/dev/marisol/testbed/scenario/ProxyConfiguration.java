@@ -115,6 +115,11 @@ public record ProxyConfiguration(ProxySettings settings, Duration drainTimeout) 
     return readMode(new Field("mode", new Value.Scalar(origin, text)));
   }
 
+  /** Parses a local {@code HOST:PORT}, which {@code origin} has given. */
+  public static InetSocketAddress parseSocketAddress(String origin, String text) {
+    return readSocketAddress(new Field("listen", new Value.Scalar(origin, text)));
+  }
+
   private static Mode readMode(Field field) {
     List<String> names = Arrays.stream(Mode.values()).map(ProxyConfiguration::formatMode).toList();
     return field.isAbsent()

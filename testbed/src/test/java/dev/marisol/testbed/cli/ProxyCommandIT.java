@@ -34,10 +34,9 @@ class ProxyCommandIT {
     return line.substring(prefix.length()).split(" ", -1)[0];
   }
 
-  private static int runSwitch(String url, String mode) {
+  private static int runSwitch(String address, String mode) {
     PrintWriter discarded = new PrintWriter(Writer.nullWriter());
-    return MarisolCommand.execute(
-        discarded, discarded, "proxy", "switch", String.valueOf(URI.create(url).getPort()), mode);
+    return MarisolCommand.execute(discarded, discarded, "proxy", "switch", address, mode);
   }
 
   @Test
@@ -69,7 +68,10 @@ class ProxyCommandIT {
       String metricsUrl = readUrl(output, "Metrics: ");
       String url = readUrl(output, "Listening on ");
       assertThat(sendGet(metricsUrl).get().body()).contains("marisol_proxy_enforced 0.0");
-      assertThat(runSwitch(url, "enforce")).isZero();
+      String port = String.valueOf(URI.create(url).getPort());
+      assertThat(runSwitch("127.0.0.2:" + port, "off")).isEqualTo(2);
+      assertThat(runSwitch("127.0.0.1:" + port, "off")).isZero();
+      assertThat(runSwitch(port, "enforce")).isZero();
       assertThat(sendGet(metricsUrl).get().body()).contains("marisol_proxy_enforced 1.0");
 
       CompletableFuture<HttpResponse<String>> response = sendGet(url + "/b");
@@ -81,7 +83,7 @@ class ProxyCommandIT {
       }
       assertThat(response.get().statusCode()).isEqualTo(201);
       assertThat(process.waitFor()).isZero();
-      assertThat(runSwitch(url, "off")).isEqualTo(2);
+      assertThat(runSwitch(port, "off")).isEqualTo(2);
     } finally {
       process.destroyForcibly();
       upstream.stop(0);

@@ -1,0 +1,94 @@
+package dev.marisol.proxy;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/2 connections of one event loop to one upstream, and the requests that wait for one. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
+final class Http2Pool {
+  private final ProxyLoop loop;
+  private final Upstream upstream;
+  private final int maxStreamCount;
+  private final List<Http2UpstreamConnection> connections = new ArrayList<>();
+  private final Queue<UpstreamListener> waiters = new ArrayDeque<>();
+  private int connectingCount;
+
+  /** Each connection carries up to {@code maxStreamCount} requests at a time. */
+  Http2Pool(ProxyLoop loop, Upstream upstream, int maxStreamCount) {
+    this.loop = loop;
+    this.upstream = upstream;
+    this.maxStreamCount = maxStreamCount;
+  }
+
+  /** Gives {@code listener} a stream, now or later, or tells it that there is none. */
+  void openStream(UpstreamListener listener) {
+    waiters.add(listener);
+    serveWaiters();
+  }
+
+  void checkTimeouts(long nowNanos) {
+    connections.removeIf(connection -> connection.checkTimeouts(nowNanos));
+    serveWaiters(); // A connection may have become usable again.
+  }
+
+  /** Closes a connection that carries no request, and returns whether there was one. */
+  boolean tryCloseIdleConnection() {
+    return connections.stream().anyMatch(Http2UpstreamConnection::tryCloseIfIdle);
+  }
+
+  private void serveWaiters() {
+    while (!waiters.isEmpty()) {
+      UpstreamListener listener = waiters.element();
+      Http2UpstreamConnection connection = findConnection(listener.getRequest());
+      if (!listener.needsStream()) {
+        waiters.remove();
+      } else if (connection != null) {
+        connection.openStream(waiters.remove());
+      } else if (connectingCount == UpstreamPool.MAX_CONNECTING_COUNT
+          || connectingCount * maxStreamCount >= waiters.size()) {
+        return;
+      } else if (loop.tryReserveSocket(listener.getRequest())) {
+        connect();
+      } else {
+        waiters.remove().onNotProcessed();
+      }
+    }
+  }
+
+  private @Nullable Http2UpstreamConnection findConnection(ClientRequest request) {
+    for (Http2UpstreamConnection connection : connections) {
+      if (connection.canOpenStream(request, maxStreamCount)) {
+        return connection;
+      }
+    }
+    return null;
+  }
+
+  private void connect() {
+    connectingCount++;
+    Future<Channel> channel = upstream.connect(loop.eventLoop, /* usesHttp2= */ true);
+    channel.addListener(
+        unused -> {
+          if (channel.isSuccess()) {
+            Http2UpstreamConnection.install(channel.getNow(), loop, upstream, this::endConnect);
+          } else {
+            endConnect(null);
+          }
+        });
+  }
+
+  private void endConnect(@Nullable Http2UpstreamConnection connection) {
+    connectingCount--;
+    if (connection != null) {
+      connections.add(connection);
+      serveWaiters();
+    } else {
+      UpstreamPool.failWaiters(waiters);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.marisol.proxy;
+
+import static dev.marisol.proxy.Http2Frames.createFrame;
+import static dev.marisol.proxy.Http2Frames.createHeaders;
+import static dev.marisol.proxy.Http2Frames.readFrame;
+import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.Mode;
+import dev.marisol.proxy.ProxyFixture.TestUpstream;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the proxy gives up a connection to an upstream, and how many it opens. */
+class UpstreamConnectionsTest {
+  @RegisterExtension final ProxyFixture fixture = new ProxyFixture();
+
+  private ProxyServer startHttp2Proxy(TestUpstream upstream) throws IOException {
+    ProxyServer proxy =
+        fixture.startProxy(options -> options.usesHttp2 = true, upstream.getAddress());
+    proxy.setMode(Mode.OFF);
+    return proxy;
+  }
+
+  private static void serveStatus(TestUpstream upstream, boolean usesHttp2, int status)
+      throws IOException {
+    if (usesHttp2) {
+      upstream.serveConnections(server -> Http2Frames.serveRequests(server, status));
+    } else {
+      upstream.serve(
+          (head, server) -> server.writeLines("HTTP/1.1 " + status + " OK\nContent-Length: 0\n\n"));
+    }
+  }
+
+  /** Both protocols run at once, since a proxy looks its names up only every 5 s. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void leavesAnAddressThatTheHostNameNoLongerHas() throws Exception {
+    AtomicReference<InetAddress> address = new AtomicReference<>(InetAddress.getLoopbackAddress());
+    InetAddress newAddress = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    List<RawConnection> clients = new ArrayList<>();
+    for (boolean usesHttp2 : List.of(false, true)) {
+      TestUpstream oldUpstream = fixture.createUpstream();
+      int port = oldUpstream.socket.getLocalPort();
+      serveStatus(oldUpstream, usesHttp2, 200);
+      serveStatus(fixture.createUpstream(newAddress, port), usesHttp2, 201);
+      RawConnection client =
+          fixture.connect(
+              fixture.startProxy(
+                  options -> {
+                    options.usesHttp2 = usesHttp2;
+                    options.resolver = name -> new InetAddress[] {address.get()};
+                  },
+                  "service.test:" + port));
+      assertThat(client.writeGet("/").readStatus()).isEqualTo(200);
+      clients.add(client);
+    }
+
+    address.set(newAddress);
+    waitUntil(
+        () ->
+            List.of(
+                    clients.get(0).writeGet("/").readStatus(),
+                    clients.get(1).writeGet("/").readStatus())
+                .equals(List.of(201, 201)));
+  }
+
+  @Test
+  void opensNoStreamOnAnHttp2ConnectionThatHasGoneSilentButKeepsItsOpenOnes() throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    ProxyServer proxy = startHttp2Proxy(upstream);
+    RawConnection first = fixture.connect(proxy).writeGet("/");
+    RawConnection silent = Http2Frames.startServer(upstream.accept());
+    int id = readFrame(silent, Http2FrameTypes.HEADERS).streamId();
+    AtomicInteger connectionCount = new AtomicInteger();
+    upstream.serveConnections(
+        server -> {
+          connectionCount.incrementAndGet();
+          Http2Frames.serveRequests(server, 201);
+        });
+
+    waitUntil(
+        () -> {
+          fixture.connect(proxy).writeGet("/");
+          Thread.sleep(200);
+          return connectionCount.get() > 0;
+        });
+    assertThat(fixture.connect(proxy).writeGet("/").readStatus()).isEqualTo(201);
+    silent.writeText(createHeaders(id, ":status=200", true));
+    assertThat(first.readStatus()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {70_000, 5_000_000})
+  void sendsALargeWriteAgainAfterAGoAway(int length) throws Exception {
+    String body = "0123456789".repeat(length / 10);
+    TestUpstream upstream = fixture.createUpstream();
+    RawConnection client = fixture.connect(startHttp2Proxy(upstream));
+    var unused =
+        runInBackground(
+            () ->
+                client
+                    .writeLines("POST / HTTP/1.1\nHost: shop\nContent-Length: " + length + "\n\n")
+                    .writeText(body));
+    RawConnection first = Http2Frames.startServer(upstream.accept());
+    Http2Frames.readData(first, Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+    first.writeText(createFrame(Http2FrameTypes.GO_AWAY, 0, 0, "\0".repeat(8)));
+
+    RawConnection second = Http2Frames.startServer(upstream.accept());
+    int id = readFrame(second, Http2FrameTypes.HEADERS).streamId();
+    second.writeText(
+        createFrame(Http2FrameTypes.WINDOW_UPDATE, 0, length)
+            + createFrame(Http2FrameTypes.WINDOW_UPDATE, id, length));
+    assertThat(Http2Frames.readData(second, length).equals(body)).isTrue();
+    second.writeText(createHeaders(id, ":status=201", true));
+    assertThat(client.readStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void closesTheStaleConnectionThatAWriteDoesNotUse() throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    RawConnection client =
+        fixture.connect(fixture.startProxy(options -> {}, upstream.getAddress())).writeGet("/");
+    RawConnection stale = upstream.accept();
+    stale.readHead();
+    stale.writeOk("");
+    client.readStatus();
+    Thread.sleep(1500);
+
+    client.writeLines("DELETE / HTTP/1.1\nHost: shop\n\n");
+    upstream.accept().readHead();
+    assertThat(stale.isInputClosed()).isTrue();
+  }
+}
