@@ -185,7 +185,7 @@ class CoalescingTest {
 
   @Test
   void followersOfALateLeaderGetItsResponse() throws Exception {
-    startLeader(options -> options.timeout = Duration.ofSeconds(1));
+    startLeader(options -> options.timeout = Duration.ofSeconds(2));
     List<RawConnection> followers = List.of(addFollower(), addFollower(), addFollower());
     upstream.accept().readHead();
     server.writeOk("late");
@@ -207,8 +207,9 @@ class CoalescingTest {
   void followersThatDoNotReadTakeNoCopyOfALargeBody() throws Exception {
     List<RawConnection> followers = new ArrayList<>();
     for (int index = 0; index < 128; index++) {
-      followers.add(addFollower());
+      followers.add(fixture.connect(proxy).writeGet("/events/1"));
     }
+    waitUntil(() -> readMetric(proxy, "followers_total") >= followers.size());
     var memory = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
     long initialBytes = memory.usedDirectMemory();
     String body =

@@ -249,6 +249,8 @@ class AdmissionFilterTest {
     filterCustomizer = filter -> filter.withClients(clients, new ClientIdentity(null, "session"));
     server.stop();
     startServer(gate);
+    // A service's only client is never heavy.
+    clients.admitRequest(/* clientId= */ 1, /* ticket= */ null, RequestContext.DEFAULT);
 
     for (int index = 0; index < 10; index++) {
       try (Socket socket = new Socket(server.getURI().getHost(), server.getURI().getPort())) {
