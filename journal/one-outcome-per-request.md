@@ -48,14 +48,20 @@ Wherever a connection cannot shed the request, it waits for the pool. A `ShedExc
 
 ## Cost
 
-Fewer requests are shed at the `DataSource`: not those with several tasks, a forward, or output before their first query. The route's gate must limit those, so their wait for a first connection no longer pauses its permit.
-At twice a pool's capacity, over 15 s with 5,975 requests and a 1 s timeout, one run each:
+Fewer requests can be shed at the `DataSource`: not those with several tasks, a forward, or output before their first query. The route's gate must limit those.
 
-| handler | answered in 0.5.0 | answered now | timeouts now (0 before) |
-|---|--:|--:|--:|
-| Two queries in tasks, which it waits for | 2,966 | 2,978 | 51 |
-| The same, returning a future | 2,979 | 2,971 | 53 |
-| `setStatus` before its query | 2,980 | 3,000 | 0 |
+First I only stopped pausing its permit during their wait. Alone at twice a pool's capacity, such a route kept its goodput (2,978 answers against 2,966), with 51 timeouts. Beside another route it took the pool, whatever its priority.
+So a route on which over a quarter of the requests get such a connection now asks the pool's gate before each request starts, where a shed is safe (`InnerGateCheck`).
+
+A handler that waits for two queries in tasks got 250 requests/s for 12 s, and a plain route 150, on a pool of 200/s. These are answers, with timeouts in brackets, from one run each:
+
+| | fan-out | plain | fan-out as `background` | plain beside it |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 1,238 | 1,131 | 526 (69) | 1,797 (12) |
+| The permit keeps running | 1,153 (232) | 942 (17) | 1,453 (156) | 833 (2) |
+| And the route asks first | 1,378 | 979 | 493 (69) | 1,788 (5) |
+
+On such a route, the check also sheds requests that would not have needed the pool. `GatedDataSourceTest.routeThatCannotBeShedAtThePoolIsShedBeforeItStarts` shows it.
 
 A cache miss that is refused after any query, such as a session's lookup, is now a 504 and not a 429. The tasks of an answered request wait with critical priority, as they did after a committed response.
 

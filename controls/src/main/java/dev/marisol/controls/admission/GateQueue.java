@@ -142,6 +142,21 @@ final class GateQueue {
     }
   }
 
+  /** Returns the refusal that {@code request} would get now, and counts it, or else null. */
+  @Nullable Permit findRefusal(AdmissionRequest request) {
+    lock.lock();
+    try {
+      long nowNanos = scheduler.nanoTime();
+      updateQueue(nowNanos);
+      GatePermit permit =
+          new GatePermit(this, findRoute(request, nowNanos), request, null, nowNanos);
+      ShedReason reason = findShedReason(permit, decideStart(permit, nowNanos), nowNanos);
+      return reason == null ? null : recordShed(reason);
+    } finally {
+      unlockAndNotify();
+    }
+  }
+
   /** Starts the request at once, and counts it as shed if enforcement would probably shed it. */
   Permit observeRequest(AdmissionRequest request) {
     lock.lock();

@@ -79,11 +79,9 @@ public final class GatedDataSource implements DataSource {
       }
       record.recordRefusal(refusal);
     }
-    // This gate cannot limit requests whose first connection it must not shed. Their wait counts
-    // as load at the adapter's gate, which then sheds them before they start.
     return record.hasConnection()
         ? gate.acquire(UNSHEDDABLE_CONTEXT)
-        : gate.acquireWithoutPause(UNSHEDDABLE_CONTEXT);
+        : gate.acquireUnsheddable(UNSHEDDABLE_CONTEXT);
   }
 
   @Override

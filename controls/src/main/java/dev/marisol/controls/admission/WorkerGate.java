@@ -103,6 +103,14 @@ public final class WorkerGate implements AdmissionStatistics {
         permit = awaitDecision(decision);
       }
     }
+    if (permit instanceof GatePermit granted && mode == Mode.ENFORCE) {
+      Permit refusal =
+          granted.route.innerGateCheck.findRefusal(request.context(), granted.arrivalNanos);
+      if (refusal != null) {
+        granted.discard();
+        return refusal;
+      }
+    }
     if (permit instanceof GatePermit inner
         && CurrentPermit.getAttached() instanceof GatePermit outer
         && outer.queue != queue) {
@@ -112,11 +120,28 @@ public final class WorkerGate implements AdmissionStatistics {
     return permit;
   }
 
-  /** As {@link #acquire(RequestContext)}, but the request's other permits keep running. */
-  Permit acquireWithoutPause(RequestContext context) throws InterruptedException {
+  /**
+   * As {@link #acquire(RequestContext)}, for the first permit of a request that this gate can no
+   * longer shed. The adapter's gate must limit such requests instead. So its permit keeps running,
+   * and its route learns to {@linkplain InnerGateCheck ask this gate first}.
+   */
+  Permit acquireUnsheddable(RequestContext context) throws InterruptedException {
+    Permit permit;
     try (RequestContext.Scope unused = CurrentPermit.lendFromInlineSubmitters()) {
-      return awaitDecision(acquireAsync(context));
+      permit = awaitDecision(acquireAsync(context));
     }
+    if (CurrentPermit.getAttached() instanceof GatePermit outer
+        && outer.queue != queue
+        && !outer.isReleased) {
+      outer.route.innerGateCheck.recordUnsheddableConnection(
+          this, outer.queue.scheduler.nanoTime());
+    }
+    return permit;
+  }
+
+  /** Returns the refusal that a request would get now, or null. It takes no slot. */
+  @Nullable Permit findRefusal(RequestContext context) {
+    return mode == Mode.ENFORCE ? queue.findRefusal(new AdmissionRequest(context)) : null;
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Threads;
 import java.sql.Connection;
@@ -11,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -175,6 +179,40 @@ class GatedDataSourceTest {
         RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ZERO)).attach()) {
       assertThatThrownBy(dataSource::getConnection).isInstanceOf(ShedException.class);
     }
+  }
+
+  /** Every {@code period}th request of a route begins its response before its query. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "10, true"})
+  void routeThatCannotBeShedAtThePoolIsShedBeforeItStarts(int period, boolean expectedGranted)
+      throws Exception {
+    ManualClock clock = new ManualClock();
+    WorkerGate httpGate = WorkerGate.builder().scheduler(clock).build();
+    WorkerGate poolGate =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).scheduler(clock).build();
+    DataSource gated = new GatedDataSource(database, poolGate);
+    RequestContext background = RequestContext.DEFAULT.withPriority(Priority.BACKGROUND);
+    AdmissionRequest export = new AdmissionRequest(background, "export", 0);
+    for (int index = 1; index <= 40; index++) {
+      ShedRecord record = new ShedRecord();
+      try (Permit permit = httpGate.acquire(export);
+          RequestContext.Scope unused = CurrentPermit.attach(permit);
+          RequestContext.Scope unusedRecord = ShedRecord.attach(record)) {
+        if (index % period == 0) {
+          record.markResponseCommitted();
+        }
+        try (Connection unusedConnection = gated.getConnection()) {
+          clock.advance(Duration.ofMillis(50));
+        }
+      }
+    }
+    List<CompletableFuture<Permit>> backlog =
+        Stream.generate(() -> poolGate.acquireAsync(RequestContext.DEFAULT)).limit(10).toList();
+
+    assertThat(httpGate.acquire(export).isGranted()).isEqualTo(expectedGranted);
+    assertThat(httpGate.acquire(new AdmissionRequest(background, "page", 0)).isGranted()).isTrue();
+    backlog.forEach(decision -> decision.thenAccept(Permit::close).join());
+    assertThat(httpGate.acquire(export).isGranted()).isTrue();
   }
 
   @Test
