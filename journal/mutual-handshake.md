@@ -21,4 +21,16 @@ before it listens. A proof takes 45 µs while interpreted. An HMAC written over 
 **What stays open.** Frames are not signed, so whoever can relay a live connection between two nodes can take it over after the handshake. An impostor on a peer's port
 gets one HMAC, and can test guesses of a weak secret. The manual says both.
 
+**Later: a guess of the secret now costs a key derivation.** The tokens were one SHA-256 of `MARISOL_TOKEN` and public values, so one recorded handshake let a guess be tested with one hash and one HMAC.
+`SharedSecret` now derives the key with 600,000 rounds of PBKDF2-HMAC-SHA-256, salted with `--hosts`. Each command pays that once; nodes get the derived token and pay nothing. Argon2 would resist
+graphics cards better, but is not in the JDK. `HostListTest` compares the key with Python's.
+
+Protecting the frames remains unbuilt. It needs a session key from the two nonces, and a sequence number and an AES-GCM tag on each write: 16 bytes and one cipher pass for every batch of frames,
+a copy where frames are now written in place, a cipher state for each connection, and a new calibration of the simulation's CPU costs. None of that was measured. It would protect nothing against
+someone on the same network while the rider API is open to them.
+
+**Later: `--hosts` listened on every address.** The rider API and the metrics have no authentication, so a machine with a second, public interface exposed them. The default of `--bind` is now the host's own entry.
+Two setups need `--bind` since: NAT, and a name that `/etc/hosts` maps to 127.0.1.1, as Debian does for the machine's own name. The second would have listened on loopback and waited for the others in silence,
+so both exit 2 and name the option. `WholeChainCommandsIT.listensOnlyOnItsListedAddress` shows it.
+
 **Tests.** `NettyTransportTest` plays an impostor, a replay of each proof and a reflection of each. With constant nonces, the replay of a challenge succeeds and its test fails.

@@ -3,6 +3,7 @@ package dev.marisol.testbed.cli;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostAddressCheck;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.hosts.SharedSecret;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,9 @@ import picocli.CommandLine.ParameterException;
 /** The options that spread a chain over several machines. */
 final class HostOptions {
   private static final String SPARE_FACTOR_KEY = "topology.spare_factor";
+
+  /** Without {@code --bind}, this host's entry may have any local address. */
+  private static final String ALL_ADDRESSES = "0.0.0.0";
 
   @Option(
       names = "--hosts",
@@ -54,13 +58,14 @@ final class HostOptions {
   @Option(
       names = "--bind",
       paramLabel = "ADDRESS",
-      description = "The local address to listen on. Default: 0.0.0.0.")
-  private String bindHost = "0.0.0.0";
+      description =
+          "The local address to listen on; 0.0.0.0 is all of them. Default: this host's entry of the list.")
+  private @Nullable String bindHost;
 
   @Option(
       names = "--generator-hosts",
       paramLabel = "N",
-      description = "run: puts load generators on the first N hosts only. Default: on all.")
+      description = "Puts load generators on the first N hosts only. Default: on all.")
   private @Nullable Integer generatorHostCount;
 
   /** Gives a run that scales enough spares to reach its counts with half of its hosts. */
@@ -87,7 +92,7 @@ final class HostOptions {
   HostList createHostList(CommandLine command, Topology topology, List<String> addedEntries) {
     if (!loadNames.isEmpty()) {
       throw new ParameterException(
-          command, "--load-hosts needs marisol run, since up sends no load");
+          command, "--load-hosts needs marisol run; with up, every host runs nodes");
     }
     return createHostList(
         command,
@@ -103,8 +108,9 @@ final class HostOptions {
         /* localIndex= */ 0,
         Objects.requireNonNullElse(generatorHostCount, names.size()),
         basePort,
-        bindHost,
-        Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""));
+        Objects.requireNonNullElse(bindHost, ALL_ADDRESSES),
+        SharedSecret.deriveKey(
+            Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""), names));
   }
 
   private HostList createHostList(
@@ -115,6 +121,9 @@ final class HostOptions {
       HostList hosts =
           parsed.withLocalIndex(
               localIndex == null ? HostAddressCheck.findLocalIndex(parsed) : localIndex);
+      if (bindHost == null) {
+        hosts = hosts.withBindHost(HostAddressCheck.findListedAddress(hosts));
+      }
       HostAddressCheck.verifyAddress(hosts);
       return hosts;
     } catch (IllegalArgumentException exception) {

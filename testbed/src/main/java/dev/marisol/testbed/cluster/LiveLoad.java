@@ -36,6 +36,7 @@ public final class LiveLoad {
   private CompletableFuture<?> latestChange = Futures.getCompleted();
 
   private double rate;
+  private int shareCount = 1;
 
   /** Creates a load of zero, whose riders behave as in a run that starts with {@code controls}. */
   public LiveLoad(
@@ -54,7 +55,7 @@ public final class LiveLoad {
     scaler.addListener(this::setMembership);
   }
 
-  /** Returns the requests/s that were last set. */
+  /** Returns the requests/s of this host's share. */
   public double getRate() {
     return rate;
   }
@@ -82,9 +83,24 @@ public final class LiveLoad {
                         .listSteps(controls)));
   }
 
-  /** Completes once the generators send {@code requestsPerSecond}. */
-  public CompletableFuture<Void> setRate(double requestsPerSecond) {
-    rate = requestsPerSecond;
+  /**
+   * Completes once the generators send one of {@code newShareCount} equal shares of {@code
+   * chainRate}. Their samples are extrapolated to all shares.
+   */
+  public CompletableFuture<Void> setShare(double chainRate, int newShareCount) {
+    shareCount = newShareCount;
+    rate = chainRate / newShareCount;
+    return enqueueChange();
+  }
+
+  /** Replaces the generators if a host has joined, since they do not know its gateways. */
+  public void updateGateways() {
+    if (generators != null && !generators.knowsGateways()) {
+      var unused = enqueueChange();
+    }
+  }
+
+  private CompletableFuture<Void> enqueueChange() {
     CompletableFuture<Void> change =
         latestChange.handle((done, failure) -> rate).thenCompose(this::applyRate);
     latestChange = change;
@@ -102,19 +118,24 @@ public final class LiveLoad {
         .thenCompose(load -> Futures.call(onDone -> load.sendCommand(command, onDone)));
   }
 
-  /** Replaces the generators if one has died, or if a host that joined has new gateways. */
+  /**
+   * Replaces the generators if one has died, or if a host that joined has new gateways. The
+   * previous ones keep sending until their successors have started.
+   */
   private CompletableFuture<ProcessLoad> startGenerators() {
     if (generators != null && !generators.hasFailedGenerator() && generators.knowsGateways()) {
       return CompletableFuture.completedFuture(generators);
     }
-    if (generators != null) {
-      generators.killGenerators();
-    }
+    ProcessLoad previous = generators;
     ProcessLoad load = new ProcessLoad(group, scenario, layout);
     generators = load;
-    return load.startLiveGenerators(controls, sampleSink)
+    return load.startLiveGenerators(
+            controls, sample -> sampleSink.accept(sample.extrapolate(shareCount)))
         .thenApply(
             started -> {
+              if (previous != null) {
+                previous.killGenerators();
+              }
               load.setMembership(scaler.getMembership());
               return load;
             });
@@ -123,8 +144,6 @@ public final class LiveLoad {
   private void setMembership(ChainMembership membership) {
     if (generators != null && generators.knowsGateways()) {
       generators.setMembership(membership);
-    } else if (generators != null) {
-      var unused = setRate(rate);
     }
   }
 }

@@ -80,11 +80,12 @@ final class ProcessLoad implements LoadControl {
                 null));
   }
 
-  /** Starts the generators of a live chain. They send all keys, whichever hosts the chain has. */
+  /** Starts the generators of this host's share of a live chain's load. They send all keys. */
   CompletableFuture<Void> startLiveGenerators(ControlSet controls, Consumer<RiderSample> sink) {
     sampleSink = sink;
     // A live chain can be switched off and collapse at any time.
-    int generatorCount = KeyPartition.countGenerators(scenario, ControlSet.OFF);
+    int totalCount = countGenerators(scenario, ControlSet.OFF, layout);
+    int generatorCount = (int) Math.ceil((double) totalCount / layout.generatorHostCount());
     Map<Tier, Integer> slotCounts =
         Arrays.stream(Tier.values())
             .collect(Collectors.toMap(tier -> tier, scenario.topology()::countSlots));

@@ -43,6 +43,11 @@ public final class Autoscaler {
     default OptionalInt findCount(Tier tier) {
       return OptionalInt.empty();
     }
+
+    /** Returns whether the samples of this host now stand for the whole tier. */
+    default boolean canMeasureTier() {
+      return true;
+    }
   }
 
   private final Tier tier;
@@ -149,7 +154,7 @@ public final class Autoscaler {
       requestedCount = resizer.findCount(tier).orElse(requestedCount);
     }
     OptionalDouble utilization = measureUtilization();
-    if (utilization.isEmpty()) {
+    if (utilization.isEmpty() || !resizer.canMeasureTier()) {
       return NO_RECOMMENDATION;
     }
     int servingCount = scaler.getMembership().getTier(tier).ranges().listOwners().size();
@@ -200,6 +205,9 @@ public final class Autoscaler {
       requestResize(key, count, lastStartNanos);
     } else if (highestCount < requestedCount && timeNanos > lastStartNanos) {
       requestResize(key, highestCount, timeNanos);
+    } else if (recommendation == NO_RECOMMENDATION && timeNanos > lastStartNanos) {
+      // No node reports. A live chain's resize to the same count moves the nodes of lost hosts.
+      requestResize(key, count, timeNanos);
     }
   }
 

@@ -14,7 +14,9 @@ import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,8 @@ import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +41,9 @@ public final class ClusterScaler {
   /** Starts and stops processes. A node runs while its starts match its stops. */
   interface Processes {
     boolean isLocal(int node);
+
+    /** Returns whether no fault keeps {@code node} down or paused. */
+    boolean isRunning(int node);
 
     CompletableFuture<Void> startNode(int node);
 
@@ -66,6 +73,7 @@ public final class ClusterScaler {
   private final Processes processes;
   private final Map<Tier, TierState> tiers = new EnumMap<>(Tier.class);
   private final List<Consumer<ChainMembership>> listeners = new ArrayList<>();
+  private final List<IntConsumer> removalListeners = new ArrayList<>();
 
   /** By node index, from the launch of an added node until the stop of a removed one. */
   private final BitSet existingNodes = new BitSet();
@@ -89,6 +97,11 @@ public final class ClusterScaler {
     listeners.add(listener);
   }
 
+  /** Passes each node that a resize removes to {@code listener}, once it has stopped. */
+  public void addRemovalListener(IntConsumer listener) {
+    removalListeners.add(listener);
+  }
+
   /** Returns the latest version. Thread-safe. */
   public ChainMembership getMembership() {
     return membership;
@@ -99,15 +112,32 @@ public final class ClusterScaler {
     return existingNodes.get(node);
   }
 
+  /** Returns whether a drain of {@code node} has begun, and has not yet given its keys back. */
+  public boolean isDrained(int node) {
+    return getRanges(node).isDrained(topology.getTierIndex(node));
+  }
+
+  /**
+   * Returns {@code owners}, by their indexes within a tier, in the order in which a scale-in keeps
+   * them: first those that can serve, and then by index.
+   */
+  public static List<Integer> rankOwners(Set<Integer> owners, IntPredicate canServe) {
+    return owners.stream()
+        .sorted(
+            Comparator.comparing((Integer index) -> !canServe.test(index))
+                .thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+
   /** Returns the ranges of the latest resize of {@code tier} whose nodes have started. */
   public HashRanges getHomeRanges(Tier tier) {
     return getState(tier).ranges.getHomeRanges();
   }
 
   /**
-   * Gives {@code tier} {@code count} nodes, after its earlier resizes. It removes the last nodes,
-   * or adds the first free ones whose hosts are not lost, as far as there are any. Completes when
-   * added nodes have all their keys, and removed ones have stopped.
+   * Gives {@code tier} {@code count} nodes, after its earlier resizes. It removes the last of
+   * {@link #rankOwners}, or adds the first free ones whose hosts are not lost, as far as there are
+   * any. Completes when added nodes have all their keys, and removed ones have stopped.
    *
    * @param key names this change on every host
    */
@@ -117,10 +147,9 @@ public final class ClusterScaler {
         tier,
         ranges -> {
           SortedSet<Integer> owners = ranges.listOwners();
-          while (owners.size() > count) {
-            owners.remove(owners.last());
-          }
-          return addOwners(key, tier, owners, count, 0)
+          return (owners.size() > count
+                  ? removeOwners(key, tier, owners, count)
+                  : addOwners(key, tier, owners, count, 0))
               .thenApply(
                   done -> owners.equals(ranges.listOwners()) ? ranges : ranges.resize(owners));
         });
@@ -159,6 +188,25 @@ public final class ClusterScaler {
     return state.lastResize;
   }
 
+  /**
+   * A host confirms which of its own nodes can serve, so those of a lost host are removed first.
+   */
+  private CompletableFuture<Void> removeOwners(
+      String key, Tier tier, Set<Integer> owners, int count) {
+    Set<Integer> serving = new HashSet<>();
+    return Futures.runAll(
+            owners,
+            index -> {
+              int node = topology.getNodeIndex(tier, index);
+              boolean canServe =
+                  processes.isLocal(node) && processes.isRunning(node) && !isDrained(node);
+              return hosts
+                  .agreeOnMaximum(key + "/" + index, canServe ? 1 : 0)
+                  .thenApply(agreed -> agreed == 1 && serving.add(index));
+            })
+        .thenRun(() -> owners.retainAll(rankOwners(owners, serving::contains).subList(0, count)));
+  }
+
   /** A host confirms each slot of its own, so the slots of a lost host are skipped. */
   private CompletableFuture<Void> addOwners(
       String key, Tier tier, Set<Integer> owners, int count, int firstIndex) {
@@ -194,7 +242,12 @@ public final class ClusterScaler {
     return startNodes(key, added)
         .thenCompose(started -> getState(tier).ranges.resize(ranges))
         .thenCompose(moved -> removed.isEmpty() ? Futures.getCompleted() : stopNodes(removed))
-        .thenRun(() -> removed.forEach(existingNodes::clear));
+        .thenRun(() -> removed.forEach(this::forgetNode));
+  }
+
+  private void forgetNode(int node) {
+    existingNodes.clear(node);
+    removalListeners.forEach(listener -> listener.accept(node));
   }
 
   private CompletableFuture<Void> startNodes(String key, List<Integer> nodes) {

@@ -46,6 +46,7 @@ public final class FaultInjector {
   private final LatestSamples samples;
   private final TargetResolver resolver;
   private final ClusterScaler scaler;
+  private final ScaledProcesses processes;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
   private final Set<Integer> killedNodes = new TreeSet<>();
   private int nextImpairmentId;
@@ -85,12 +86,18 @@ public final class FaultInjector {
             .toList();
     nodes = states;
     resolver = new TargetResolver(loop, hosts, samples, node -> states.get(node).isRunning());
-    scaler = new ClusterScaler(settings, loop, hosts, new ScaledProcesses());
+    processes = new ScaledProcesses();
+    scaler = new ClusterScaler(settings, loop, hosts, processes);
     scaler.addListener(cluster::setMembership);
   }
 
   public ClusterScaler getScaler() {
     return scaler;
+  }
+
+  /** Records which nodes are present, for a recording that began after a resize. */
+  public void recordPresences() {
+    IntStream.range(0, nodes.size()).forEach(processes::recordPresence);
   }
 
   /**
@@ -208,6 +215,12 @@ public final class FaultInjector {
     killedNodes.remove(node);
     eventSink.accept(timeNanos -> new Event.ReplicaMoved(timeNanos, node, generation));
     var unused = nodes.get(node).replaceMachine();
+  }
+
+  /** Ends the kills, restarts and pauses of a node that a resize has removed. It stays stopped. */
+  public void discardMachine(int node) {
+    killedNodes.remove(node);
+    nodes.get(node).forgetMachine(processes.countStops(node));
   }
 
   /** Returns whether no fault keeps {@code node} down or paused. */
@@ -404,6 +417,11 @@ public final class FaultInjector {
     }
 
     @Override
+    public boolean isRunning(int node) {
+      return nodes.get(node).isRunning();
+    }
+
+    @Override
     public CompletableFuture<Void> startNode(int node) {
       stopCounts[node]--;
       recordPresence(node);
@@ -416,8 +434,12 @@ public final class FaultInjector {
       return nodes.get(node).killNode(DiskImage.CURRENT).thenRun(() -> recordPresence(node));
     }
 
+    private int countStops(int node) {
+      return stopCounts[node] + (topology.isSpare(node) ? 1 : 0);
+    }
+
     private void recordPresence(int node) {
-      boolean isPresent = stopCounts[node] == (topology.isSpare(node) ? -1 : 0);
+      boolean isPresent = countStops(node) == 0;
       if (cluster.isLocal(node) || hosts.recordsAllNodes()) {
         eventSink.accept(timeNanos -> new Event.PresenceChanged(timeNanos, node, isPresent));
       }

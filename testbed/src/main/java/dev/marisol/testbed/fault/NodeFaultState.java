@@ -91,21 +91,26 @@ final class NodeFaultState {
         });
   }
 
-  /** Returns how often a repair has replaced the node's machine. */
+  /** Returns how often a repair or a resize has replaced the node's machine. */
   int getMachineCount() {
     return machineCount;
   }
 
   /** Forgets the kills and pauses of the previous machine. The next one gets the impairments. */
   CompletableFuture<Void> replaceMachine() {
+    forgetMachine(/* stopCount= */ 0);
+    return sendConditions();
+  }
+
+  /** Forgets the kills and pauses so far. The node then needs {@code stopCount} starts to run. */
+  void forgetMachine(int stopCount) {
     machineCount++;
     lastOperation =
         lastOperation.thenRun(
             () -> {
-              downCount = 0;
+              downCount = stopCount;
               pauseCount = 0;
             });
-    return sendConditions();
   }
 
   CompletableFuture<Void> pauseNode() {

@@ -62,6 +62,10 @@ final class TierScaler {
     return homeRanges;
   }
 
+  boolean isDrained(int node) {
+    return drainedNodes.contains(node);
+  }
+
   /** Completes when the added nodes have their keys, and the removed ones have none. */
   CompletableFuture<Void> resize(HashRanges newHomeRanges) {
     Set<Integer> previousOwners = homeRanges.listOwners();

@@ -65,6 +65,34 @@ public final class HostAddressCheck {
     return localHosts.get(0);
   }
 
+  /**
+   * Returns the address of this host's entry, on which it listens unless {@code --bind} is given.
+   *
+   * @throws IllegalArgumentException if the other hosts could not reach it there
+   */
+  public static String findListedAddress(HostList hosts) {
+    String name = hosts.names().get(hosts.localIndex());
+    InetAddress address =
+        resolveName(name).stream()
+            .filter(HostAddressCheck::isLocalAddress)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "--host-index %d must be this machine, but %s is none of its addresses; behind NAT, give --bind"
+                            .formatted(hosts.localIndex(), name)));
+    // Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+    if (address.isLoopbackAddress()
+        && !hosts.names().parallelStream()
+            .allMatch(
+                other -> resolveName(other).stream().anyMatch(InetAddress::isLoopbackAddress))) {
+      throw new IllegalArgumentException(
+          "%s is %s on this machine, which other machines cannot reach; list its network address in --hosts, or give --bind"
+              .formatted(name, address.getHostAddress()));
+    }
+    return address.getHostAddress();
+  }
+
   /** The name of another host need not exist yet. */
   private static List<InetAddress> resolveName(String name) {
     try {

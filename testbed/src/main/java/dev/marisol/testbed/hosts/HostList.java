@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param localIndex the index of this host in {@code names}
  * @param generatorHostCount how many hosts run load generators: the load hosts, or else the first
  * @param bindHost the local address on which this host's processes listen
- * @param token the secret that the hosts share
+ * @param token the key that the hosts share, from {@link SharedSecret}
  */
 public record HostList(
     List<String> names,
@@ -64,7 +64,6 @@ public record HostList(
   /** The slots of each tier that a chain which accepts hosts keeps for them. */
   public static final int RESERVED_SLOT_COUNT = MAX_ADDED_HOST_COUNT * SLOTS_PER_ADDED_HOST;
 
-  private static final int MIN_TOKEN_LENGTH = 16;
   private static final int PORTS_PER_NODE = 3;
   private static final int MIN_PORT = 1024;
   private static final int PORT_COUNT = 65536;
@@ -84,11 +83,6 @@ public record HostList(
     if (generatorHostCount < 1 || generatorHostCount > names.size()) {
       throw new IllegalArgumentException(
           "--generator-hosts must be from 1 to " + names.size() + ", got " + generatorHostCount);
-    }
-    if (token.length() < MIN_TOKEN_LENGTH) {
-      throw new IllegalArgumentException(
-          "MARISOL_TOKEN must be a secret of at least %d characters, the same on every host, got %d"
-              .formatted(MIN_TOKEN_LENGTH, token.length()));
     }
   }
 
@@ -156,6 +150,14 @@ public record HostList(
   }
 
   public HostList withLocalIndex(int index) {
+    return withLocalHost(index, bindHost);
+  }
+
+  public HostList withBindHost(String address) {
+    return withLocalHost(localIndex, address);
+  }
+
+  private HostList withLocalHost(int index, String newBindHost) {
     return new HostList(
         names,
         zones,
@@ -165,7 +167,7 @@ public record HostList(
         index,
         generatorHostCount,
         basePort,
-        bindHost,
+        newBindHost,
         token);
   }
 

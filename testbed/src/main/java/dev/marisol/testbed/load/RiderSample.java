@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -15,5 +16,12 @@ public record RiderSample(
     implements GeneratorEvent {
   public RiderSample {
     answerCountsByMicros = Map.copyOf(answerCountsByMicros);
+  }
+
+  /** Returns the estimate for a load of {@code shareCount} equal shares, of which this is one. */
+  public RiderSample extrapolate(int shareCount) {
+    Map<Long, Long> answerCounts = new HashMap<>(answerCountsByMicros);
+    answerCounts.replaceAll((micros, count) -> count * shareCount);
+    return new RiderSample(second, requestCount * shareCount, lostCount * shareCount, answerCounts);
   }
 }

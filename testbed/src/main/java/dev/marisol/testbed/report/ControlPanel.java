@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param expiryNanos when a request expires that is made now, on the cluster's clock. A JavaScript
  *     number may round it by some nanoseconds
- * @param loadRate the requests/s that this host was told to send
+ * @param loadRate the requests/s of the chain's load
  * @param scenarioRate the requests/s that a load of 100% has
  * @param hasLoadFailed whether a generator has died
  * @param targets names that a fault can have as its target

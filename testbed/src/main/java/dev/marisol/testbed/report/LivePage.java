@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,6 +41,11 @@ public final class LivePage {
   private final List<Event.ActionEnded> actionEnds = new ArrayList<>();
   private final ProbeHistory probes = new ProbeHistory();
   private final RiderTimeline riders = new RiderTimeline();
+  private final RemoteFaults remoteFaults = new RemoteFaults();
+
+  /** The times of the events that end a kill of a node, if one is active. */
+  private final Map<Integer, NavigableSet<Long>> killEndNanosByNode = new HashMap<>();
+
   private String controls;
   private long nextDiscardNanos;
 
@@ -57,11 +64,22 @@ public final class LivePage {
       controls = Objects.requireNonNullElse(start.controls(), controls);
     } else if (event instanceof Event.ActionEnded end) {
       actionEnds.add(end);
+    } else if (event instanceof Event.FaultStarted start && start.type() == FaultType.RESTART) {
+      start.nodes().forEach(node -> getKillEnds(node).add(start.timeNanos()));
+    } else if (event instanceof Event.ReplicaMoved move) {
+      getKillEnds(move.node()).add(move.timeNanos());
+    } else if (event instanceof Event.PresenceChanged change && !change.present()) {
+      getKillEnds(change.node()).add(change.timeNanos());
     }
     if (event.timeNanos() >= nextDiscardNanos) {
       samples.discardBefore(event.timeNanos() - (RETAINED_SECONDS + 2) * Nanos.SECOND);
       nextDiscardNanos = event.timeNanos() + 10 * Nanos.SECOND;
     }
+  }
+
+  /** Sets the labels of the active faults that act only on other hosts. */
+  public synchronized void setRemoteFaults(Set<String> labels, long nowNanos) {
+    remoteFaults.setActiveLabels(labels, nowNanos);
   }
 
   /** Adds what the riders of the cluster's own load have seen. */
@@ -119,15 +137,20 @@ public final class LivePage {
             Set.copyOf(presentNodes),
             listSilentNodes(nowNanos),
             probeMillisByGateway,
-            activeFaults.stream().map(Fault::getLabel).toList(),
+            Stream.concat(
+                    activeFaults.stream().map(Fault::getLabel),
+                    remoteFaults.listActiveLabels().stream())
+                .toList(),
             activeFaults.stream().anyMatch(this::delaysRiderReplies),
             panel != null && panel.hasLoadFailed());
     List<Band> bands =
-        Stream.concat(
+        Stream.of(
                 faults.stream().map(fault -> Band.fromFault(fault, 0)),
+                remoteFaults.retainBands(firstSecond).stream(),
                 Action.mergeEvents(actionStarts, actionEnds).stream()
                     .filter(action -> action.endNanos() >= firstSecond * Nanos.SECOND)
                     .map(action -> Band.fromAction(action, 0)))
+            .flatMap(stream -> stream)
             .toList();
     return new Page(
         true,
@@ -154,24 +177,25 @@ public final class LivePage {
     return figures;
   }
 
-  /** A kill lasts until each of its nodes has been restarted. */
+  /** A kill lasts until each of its nodes has been restarted, rebuilt or removed. */
   private List<Fault> listFaults() {
-    List<Fault> faults = new ArrayList<>(faultLog.getFaults());
-    Map<Integer, Long> nextRestartNanosByNode = new HashMap<>();
-    for (int index = faults.size() - 1; index >= 0; index--) {
-      Fault fault = faults.get(index);
-      if (fault.type() == FaultType.RESTART) {
-        fault.nodes().forEach(node -> nextRestartNanosByNode.put(node, fault.startNanos()));
-      } else if (fault.type() == FaultType.KILL) {
-        long endNanos =
-            fault.nodes().stream()
-                .mapToLong(node -> nextRestartNanosByNode.getOrDefault(node, Fault.NOT_REMOVED))
-                .max()
-                .orElse(fault.endNanos());
-        faults.set(index, fault.withEnd(endNanos));
-      }
-    }
-    return faults;
+    return faultLog.getFaults().stream()
+        .map(fault -> fault.type() == FaultType.KILL ? fault.withEnd(findKillEnd(fault)) : fault)
+        .toList();
+  }
+
+  private long findKillEnd(Fault kill) {
+    return kill.nodes().stream()
+        .mapToLong(
+            node ->
+                Objects.requireNonNullElse(
+                    getKillEnds(node).higher(kill.startNanos()), Fault.NOT_REMOVED))
+        .max()
+        .orElse(kill.endNanos());
+  }
+
+  private NavigableSet<Long> getKillEnds(int node) {
+    return killEndNanosByNode.computeIfAbsent(node, key -> new TreeSet<>());
   }
 
   private boolean delaysRiderReplies(Fault fault) {

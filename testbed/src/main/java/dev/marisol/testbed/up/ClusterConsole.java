@@ -1,6 +1,5 @@
 package dev.marisol.testbed.up;
 
-import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.membership.ChainMembership;
@@ -13,21 +12,18 @@ import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.FaultInjector;
-import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.report.ControlPanel;
 import dev.marisol.testbed.run.PinnedDirectory;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Target;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,8 +40,7 @@ final class ClusterConsole {
   private final RepairCoordinator repairs;
   private final LiveMembership membership;
   private final OtherHosts otherHosts;
-  private final LiveLoad load;
-  private final RunRecorder recorder;
+  private final ChainLoad load;
   private HostMessage.Controls latestControls;
   private CompletableFuture<String> latestSwitch = CompletableFuture.completedFuture("");
   private int nextActionIndex;
@@ -61,9 +56,7 @@ final class ClusterConsole {
       RepairCoordinator repairs,
       LiveMembership membership,
       OtherHosts otherHosts,
-      LiveLoad load) {
-    this.load = load;
-    recorder = group.getRecorder();
+      LiveLoad localLoad) {
     this.membership = membership;
     this.repairs = repairs;
     this.conflicts = conflicts;
@@ -79,11 +72,22 @@ final class ClusterConsole {
             group.getRecorder().getLatestSamples(),
             cluster,
             injector);
-    faults = new LiveFaults(scenario, nodes, otherHosts);
+    faults = new LiveFaults(scenario, layout, nodes, otherHosts);
     actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
+    HostQuorum quorum =
+        new HostQuorum(
+            layout.hostIndex(),
+            membership::countHosts,
+            host -> repairs.getReport().locations().isRetired(host),
+            otherHosts);
     scaling =
         new LiveScaling(
-            scenario, layout, nodes, actions, () -> nextActionIndex++, membership, otherHosts);
+            scenario, layout, nodes, actions, () -> nextActionIndex++, membership, quorum);
+    load = new ChainLoad(layout, localLoad, quorum, group.getRecorder(), () -> nextActionIndex++);
+  }
+
+  ChainLoad getLoad() {
+    return load;
   }
 
   LiveScaling getScaling() {
@@ -134,9 +138,14 @@ final class ClusterConsole {
               });
     }
     if (request instanceof ControlRequest.SetLoad change) {
-      requireUnexpired(change.expiryNanos());
-      requireDirectory();
-      return setLoad(LoadRate.parseRate(change.rate(), scenario));
+      return otherHosts
+          .refreshReports()
+          .thenCompose(
+              reports -> {
+                requireUnexpired(change.expiryNanos());
+                requireDirectory();
+                return load.setRate(LoadRate.parseRate(change.rate(), scenario), reports);
+              });
     }
     if (request instanceof ControlRequest.InjectFault injection) {
       requireUnexpired(injection.expiryNanos());
@@ -160,36 +169,10 @@ final class ClusterConsole {
                                 otherHosts
                                     .describeHosts(nodes.injector().getScaler()::hasNode)
                                     .stream(),
-                                Stream.concat(repairs.describeRepairs().stream(), describeLoad()))
+                                Stream.concat(
+                                    repairs.describeRepairs().stream(),
+                                    load.describeLoad(reports).stream()))
                             .toList()));
-  }
-
-  /** Sets this host's load, and marks the change in the page's charts. */
-  CompletableFuture<String> setLoad(double requestsPerSecond) {
-    String rate = LoadRate.formatRate(requestsPerSecond);
-    return load.setRate(requestsPerSecond)
-        .thenApply(
-            done -> {
-              if (load.hasFailed()) {
-                throw new CompletionException(
-                    new IOException("a generator died; see logs/generator-*.log"));
-              }
-              int actionIndex = nextActionIndex++;
-              recorder.recordEvent(
-                  time ->
-                      new Event.ActionStarted(time, actionIndex, "load " + rate, null, List.of()));
-              recorder.recordEvent(time -> new Event.ActionEnded(time, actionIndex));
-              return "the load is now %s%n".formatted(rate);
-            });
-  }
-
-  private Stream<String> describeLoad() {
-    return load.getRate() == 0
-        ? Stream.empty()
-        : Stream.of(
-            "load: "
-                + LoadRate.formatRate(load.getRate())
-                + (load.hasFailed() ? ", but a generator has died; set the load again" : ""));
   }
 
   /** Returns what the forms of the live page show. */
@@ -211,7 +194,7 @@ final class ClusterConsole {
     }
     return new ControlPanel(
         nodes.loop().nanoTime() + ControlClient.REQUEST_LIFETIME.toNanos(),
-        load.getRate(),
+        load.getLatestLoad().requestsPerSecond(),
         LoadRate.getScenarioRate(scenario),
         load.hasFailed(),
         actions.getControls().name(),
@@ -278,12 +261,11 @@ final class ClusterConsole {
         reports.stream()
             .mapToLong(report -> report.controls().version())
             .reduce(latestControls.version(), Math::max);
-    // The time orders the switches of hosts that are cut off from each other.
-    long version = Math.max(lastVersion + 1, System.currentTimeMillis());
-    HostMessage.Controls change = new HostMessage.Controls(version, name);
+    HostMessage.Controls change =
+        new HostMessage.Controls(HostMessage.createVersion(lastVersion), name);
     return adoptControls(change)
         .thenCombine(
-            otherHosts.forwardControls(change, LiveFaults.FORWARD_TIMEOUT),
+            otherHosts.forwardChange(change, LiveFaults.FORWARD_TIMEOUT),
             (localNotes, remoteNotes) ->
                 "controls are now %s%n%s%s".formatted(name, localNotes, remoteNotes));
   }

@@ -26,7 +26,9 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Serves the live page to anyone on this host, and control requests at a path with a secret token.
@@ -145,12 +147,22 @@ final class ConsoleServer implements AutoCloseable {
       return new Reply(
           HTTP_OK,
           CompletableFuture.completedFuture(body)
-              .thenApply(ControlRequest.CODEC::decode)
+              .thenApply(ConsoleServer::decodeRequest)
               .thenCompose(controller)
               .join());
     } catch (CompletionException failure) {
       Throwable cause = failure.getCause() == null ? failure : failure.getCause();
       return new Reply(getStatus(cause), String.valueOf(cause.getMessage()));
+    }
+  }
+
+  private static ControlRequest decodeRequest(String body) {
+    try {
+      return ControlRequest.CODEC.decode(body);
+    } catch (IllegalArgumentException invalid) {
+      String reason = String.valueOf(ExceptionUtils.getRootCause(invalid).getMessage());
+      throw new BadRequestException(
+          "the request is invalid: " + StringUtils.substringBefore(reason, '\n'), invalid);
     }
   }
 

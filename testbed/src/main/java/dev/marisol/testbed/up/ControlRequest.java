@@ -31,7 +31,7 @@ sealed interface ControlRequest {
   /** Gives the tier named {@code tier} {@code count} nodes. */
   record ScaleTier(String tier, int count, long expiryNanos) implements ControlRequest {}
 
-  /** Sets this host's load to {@code rate}, in the syntax of {@link LoadRate}. */
+  /** Sets the chain's load to {@code rate}, in the syntax of {@link LoadRate}. */
   record SetLoad(String rate, long expiryNanos) implements ControlRequest {}
 
   /** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */

@@ -25,6 +25,14 @@ sealed interface HostMessage {
   default void checkBounds(HostList hosts, List<Integer> hostsByNode) {}
 
   /**
+   * Returns the version of a change that follows {@code lastVersion}. The time orders the changes
+   * of hosts that are cut off from each other.
+   */
+  static long createVersion(long lastVersion) {
+    return Math.max(lastVersion + 1, System.currentTimeMillis());
+  }
+
+  /**
    * Asks for a {@link Report}. A host joins by naming itself among {@code addedHosts}.
    *
    * @param marks the sender's, which show whether it is of the receiver's chain
@@ -48,6 +56,7 @@ sealed interface HostMessage {
    * @param tiers the latest change of each tier that has been scaled
    * @param addedHosts the hosts that have joined, as far as this one has heard
    * @param freeSlotCount how many further nodes fit on the host
+   * @param sentRate the requests/s of {@code load} that the host sends
    */
   record Report(
       int host,
@@ -63,7 +72,9 @@ sealed interface HostMessage {
       RepairReport repairs,
       List<TierRanges> tiers,
       List<String> addedHosts,
-      int freeSlotCount)
+      int freeSlotCount,
+      Load load,
+      double sentRate)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
@@ -77,12 +88,14 @@ sealed interface HostMessage {
       requireNonNull(marks, "marks");
       requireNonNull(observedMarks, "observedMarks");
       requireNonNull(controls, "controls");
+      requireNonNull(load, "load");
     }
 
     @Override
     public void checkBounds(HostList hosts, List<Integer> hostsByNode) {
       hosts.checkOtherHost(host);
       controls.checkBounds(hosts, hostsByNode);
+      load.checkBounds(hosts, hostsByNode);
       tiers.forEach(tier -> checkRange("version", tier.version(), 0, Long.MAX_VALUE / 2));
       int metricCount = Metric.values().length;
       for (int node :
@@ -119,6 +132,31 @@ sealed interface HostMessage {
     }
   }
 
+  /** The rate of the whole chain's load. Every host takes the newest that it hears of. */
+  record Load(long version, double requestsPerSecond) implements HostMessage {
+    static final Load NONE = new Load(0, 0);
+
+    /** Returns the load of {@code --load}, which every later command replaces. */
+    static Load createInitial(double requestsPerSecond) {
+      return new Load(0, requestsPerSecond);
+    }
+
+    @Override
+    public void checkBounds(HostList hosts, List<Integer> hostsByNode) {
+      checkRange("version", version, 0, Long.MAX_VALUE / 2);
+      Validate.isTrue(
+          Double.isFinite(requestsPerSecond) && requestsPerSecond >= 0,
+          "requestsPerSecond must be finite and at least 0, got %s",
+          requestsPerSecond);
+    }
+
+    boolean isNewerThan(Load other) {
+      return version != other.version
+          ? version > other.version
+          : requestsPerSecond > other.requestsPerSecond;
+    }
+  }
+
   /** The nodes of a tier and their keys. Every host takes the newest that it hears of. */
   record TierRanges(long version, Tier tier, HashRanges ranges) {
     public TierRanges {
@@ -138,11 +176,22 @@ sealed interface HostMessage {
     }
   }
 
-  /** The keys of a fault, in which no target is a role. */
-  record FaultKeys(long id, String label, Map<String, String> keys, boolean waitsForRemoval)
+  /**
+   * The keys of a fault, in which no target is a role.
+   *
+   * @param hostsByTarget where the sender expects each target. That host applies the fault to it or
+   *     fails, so a target that moves meanwhile is not skipped in silence
+   */
+  record FaultKeys(
+      long id,
+      String label,
+      Map<String, String> keys,
+      Map<Integer, Integer> hostsByTarget,
+      boolean waitsForRemoval)
       implements HostMessage {
     public FaultKeys {
       requireNonNull(label, "label");
+      hostsByTarget = Map.copyOf(hostsByTarget);
       Validate.noNullElements(keys.values(), "keys must have no null value");
     }
   }

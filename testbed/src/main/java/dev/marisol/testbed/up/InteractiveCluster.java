@@ -51,6 +51,8 @@ public final class InteractiveCluster {
    */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(12);
 
+  private static final Duration REMOTE_FAULT_INTERVAL = Duration.ofMillis(200);
+
   private final Scenario scenario;
   private final ControlSet controls;
   private final OptionalDouble initialLoad;
@@ -64,7 +66,7 @@ public final class InteractiveCluster {
   /**
    * Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share.
    *
-   * @param initialLoad the requests/s that this host sends once the chain serves
+   * @param initialLoad the requests/s of the chain's load, of which this host sends its share
    */
   public InteractiveCluster(
       Scenario scenario,
@@ -185,10 +187,12 @@ public final class InteractiveCluster {
             scenario.toChainSettings(controls),
             group.getLoop(),
             cluster,
-            new ReportingHosts(layout, group.getLoop(), group.getRecorder().getLatestSamples()),
+            new ReportingHosts(
+                layout, group.getLoop(), group.getRecorder().getLatestSamples(), otherHosts),
             group.getRecorder().getLatestSamples(),
             group.getRecorder()::recordEvent);
     repairs.addListener(injector::replaceMachine);
+    injector.getScaler().addRemovalListener(injector::discardMachine);
     ConflictMonitor conflicts =
         new ConflictMonitor(
             scenario.topology(),
@@ -197,6 +201,7 @@ public final class InteractiveCluster {
             markFile.getKnownMarks());
     LiveLoad load =
         new LiveLoad(group, scenario, controls, layout, injector.getScaler(), page::addRiderSample);
+    membership.addHostListener(newHosts -> load.updateGateways());
     ClusterConsole console =
         new ClusterConsole(
             scenario,
@@ -264,6 +269,8 @@ public final class InteractiveCluster {
           otherHosts.acceptRequests();
           repairs.startPlanning();
           group.getRecorder().startRecording(group.getLoop().nanoTime());
+          injector.recordPresences();
+          showRemoteFaults(group, console);
           Autoscaler.createAll(
                   scenario,
                   group.getLoop(),
@@ -272,9 +279,7 @@ public final class InteractiveCluster {
                   injector.getScaler(),
                   console.getScaling())
               .forEach(autoscaler -> autoscaler.start(group.getLoop().nanoTime()));
-          return initialLoad.isPresent()
-              ? console.setLoad(initialLoad.getAsDouble())
-              : CompletableFuture.completedFuture("");
+          return console.getLoad().startLoad(HostMessage.Load.createInitial(initialLoad.orElse(0)));
         });
     ConsoleServer server = startServer(ports.acquirePort(), group, console);
     directory.writeControlEndpoint(server.getControlEndpoint());
@@ -290,6 +295,14 @@ public final class InteractiveCluster {
             .listGatewayUrls(new KeyRouter(topology, injector.getScaler().getMembership()))
             .get(0));
     return server;
+  }
+
+  private void showRemoteFaults(ProcessGroup group, ClusterConsole console) {
+    page.setRemoteFaults(
+        console.getFaults().listRemoteLabels(), group.getRecorder().getElapsedNanos());
+    group
+        .getLoop()
+        .schedule(REMOTE_FAULT_INTERVAL.toNanos(), () -> showRemoteFaults(group, console));
   }
 
   private ConsoleServer startServer(int port, ProcessGroup group, ClusterConsole console)

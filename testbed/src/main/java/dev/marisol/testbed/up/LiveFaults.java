@@ -1,6 +1,7 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
@@ -41,6 +42,7 @@ final class LiveFaults {
   static final Duration FORWARD_TIMEOUT = LocalNodes.CONFIRMATION_TIMEOUT.multipliedBy(2);
 
   private final Scenario scenario;
+  private final ClusterLayout layout;
   private final LocalNodes nodes;
   private final OtherHosts otherHosts;
   private final SecureRandom random = new SecureRandom();
@@ -48,7 +50,8 @@ final class LiveFaults {
   private final List<Integer> reservedDisks = new ArrayList<>();
   private int nextFaultIndex;
 
-  LiveFaults(Scenario scenario, LocalNodes nodes, OtherHosts otherHosts) {
+  LiveFaults(Scenario scenario, ClusterLayout layout, LocalNodes nodes, OtherHosts otherHosts) {
+    this.layout = layout;
     this.scenario = scenario;
     this.nodes = nodes;
     this.otherHosts = otherHosts;
@@ -56,6 +59,18 @@ final class LiveFaults {
 
   NodeStates getLocalStates() {
     return nodes.getStates(activeFaults, reservedDisks);
+  }
+
+  /** Returns the labels of the active faults of which this host has no share. */
+  Set<String> listRemoteLabels() {
+    NodeStates states = getLocalStates();
+    Set<String> labels =
+        new TreeSet<>(
+            states
+                .mergeReports(otherHosts.listRecentReports())
+                .listFaultLabels(scenario.topology()));
+    states.listFaultLabels(scenario.topology()).forEach(labels::remove);
+    return labels;
   }
 
   CompletableFuture<Set<Integer>> verifyLocalFiles(Set<Integer> replicas) {
@@ -101,7 +116,12 @@ final class LiveFaults {
               keys.replace("from", formatList(resolveTargets(fault, fault.from(), states)));
               FaultKeys message =
                   new FaultKeys(
-                      random.nextLong(), fault.getLabel(), keys, request.waitsForRemoval());
+                      random.nextLong(),
+                      fault.getLabel(),
+                      keys,
+                      targets.stream()
+                          .collect(Collectors.toMap(node -> node, layout.hostsByNode()::get)),
+                      request.waitsForRemoval());
               otherHosts.requireHosts(targets, reports);
               requireApplicable(message, states);
               Set<Integer> affected = requireAffectedNodes(fault, targets, states);
@@ -140,7 +160,10 @@ final class LiveFaults {
    */
   CompletableFuture<String> applyShare(FaultKeys request, Predicate<List<Report>> isAwaited) {
     Fault fault = parseFault(request.keys());
-    Set<Integer> targets = nodes.selectNodes(collectTargets(fault)::contains);
+    Set<Integer> targets =
+        collectTargets(fault).stream()
+            .filter(node -> request.hostsByTarget().getOrDefault(node, -1) == layout.hostIndex())
+            .collect(Collectors.toCollection(TreeSet::new));
     if (targets.isEmpty() && !involvesAllHosts(fault)) {
       return CompletableFuture.completedFuture("");
     }
@@ -151,6 +174,7 @@ final class LiveFaults {
         .thenCompose(
             reports -> {
               damagedDisks.forEach(reservedDisks::remove);
+              requireLocalTargets(request, targets);
               if (!isAwaited.test(reports)) {
                 throw new CompletionException(
                     new IOException(request.label() + " was not applied: the request expired"));
@@ -213,11 +237,11 @@ final class LiveFaults {
     Set<Integer> targets = collectTargets(fault);
     requireNoTransition(request, targets, states);
     for (Target target : fault instanceof Fault.Drain ? fault.targets() : List.<Target>of()) {
-      if (scenario.topology().listSlots(target.tier()).stream()
-          .filter(nodes.injector().getScaler()::hasNode)
-          .allMatch(targets::contains)) {
+      if (nodes.injector().getScaler().getHomeRanges(target.tier()).listOwners().stream()
+          .map(index -> scenario.topology().getNodeIndex(target.tier(), index))
+          .noneMatch(node -> !targets.contains(node) && nodes.canServe(node, states))) {
         throw new BadRequestException(
-            "%s was not applied: it must leave a node of the %s tier to take the traffic"
+            "%s was not applied: it must leave a node of the %s tier running, to take the traffic"
                 .formatted(request.label(), target.tier().getName()));
       }
     }
@@ -248,6 +272,17 @@ final class LiveFaults {
         ? ""
         : "no process runs for %s; one that starts while the fault lasts gets it too%n"
             .formatted(nodes.joinNames(skipped));
+  }
+
+  /** A repair or a resize may have taken a target from this host since the fault was sent. */
+  private void requireLocalTargets(FaultKeys request, Set<Integer> targets) {
+    Set<Integer> absentNodes = new TreeSet<>(targets);
+    absentNodes.removeAll(nodes.selectNodes(targets::contains));
+    if (!absentNodes.isEmpty()) {
+      throw new NotReadyException(
+          "%s was not applied: %s has just been moved or removed"
+              .formatted(request.label(), nodes.joinNames(absentNodes)));
+    }
   }
 
   /** An operation would wait for the one in progress, and so take effect at an unknown time. */

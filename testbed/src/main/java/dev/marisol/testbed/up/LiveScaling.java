@@ -14,6 +14,7 @@ import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.TierRanges;
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,9 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Carries out {@code marisol scale} and the resizes of autoscalers. The host that gets the command
@@ -44,7 +47,7 @@ public final class LiveScaling implements Autoscaler.Resizer {
   private final ActionExecutor actions;
   private final IntSupplier actionIndexes;
   private final LiveMembership membership;
-  private final OtherHosts otherHosts;
+  private final HostQuorum quorum;
   private final long maxNodeCount = ResourceEstimate.countFittingNodes(Machine.detectLocal());
   private final Set<Tier> startedTiers = EnumSet.noneOf(Tier.class);
 
@@ -55,9 +58,9 @@ public final class LiveScaling implements Autoscaler.Resizer {
       ActionExecutor actions,
       IntSupplier actionIndexes,
       LiveMembership membership,
-      OtherHosts otherHosts) {
+      HostQuorum quorum) {
     this.membership = membership;
-    this.otherHosts = otherHosts;
+    this.quorum = quorum;
     this.scenario = scenario;
     this.layout = layout;
     this.nodes = nodes;
@@ -86,7 +89,10 @@ public final class LiveScaling implements Autoscaler.Resizer {
     return (int) Math.max(0, maxNodeCount - nodes.selectNodes(node -> true).size());
   }
 
-  /** Completes once this host's nodes have the change, or throws and changes nothing. */
+  /**
+   * Completes once this host's nodes have the change, and fails if a node that it adds, on any
+   * host, does not run by then. Throws if it changes nothing.
+   */
   CompletableFuture<String> scaleTier(String tierName, int count, List<Report> reports) {
     Tier tier = parseTier(tierName);
     long maxCount = listHosts(tier).stream().filter(host -> host < membership.countHosts()).count();
@@ -101,29 +107,48 @@ public final class LiveScaling implements Autoscaler.Resizer {
           "the hosts that reply have room for %d %s nodes, got COUNT %d; nothing was changed"
               .formatted(owners.size(), tierName, count));
     }
-    Map<Integer, String> knownFailures = nodes.cluster().getFailures();
-    List<Integer> members =
-        owners.stream().map(index -> scenario.topology().getNodeIndex(tier, index)).toList();
+    List<Integer> previousMembers = listNodes(tier, getLatestChange(tier).ranges().listOwners());
+    List<String> knownFailures = mergeStates(reports).failures();
     return setOwners(tier, owners)
+        .thenCompose(done -> quorum.otherHosts().refreshReports())
         .thenApply(
-            done -> {
-              nodes.requireNoFailure(members, knownFailures);
-              return "the %s tier now has %s%n".formatted(tierName, nodes.joinNames(members));
+            laterReports -> {
+              NodeStates states = mergeStates(laterReports);
+              List<Integer> members = listNodes(tier, owners);
+              List<Integer> stopped =
+                  members.stream().filter(node -> !nodes.canServe(node, states)).toList();
+              String summary =
+                  "the %s tier now has %s%s%n"
+                      .formatted(
+                          tierName,
+                          nodes.joinNames(members),
+                          stopped.isEmpty() ? "" : "; not running: " + nodes.joinNames(stopped));
+              if (!previousMembers.containsAll(stopped)) {
+                String reasons =
+                    states.failures().stream()
+                        .filter(failure -> !knownFailures.contains(failure))
+                        .collect(Collectors.joining(System.lineSeparator()));
+                throw new CompletionException(new IOException((summary + reasons).strip()));
+              }
+              return summary;
             });
   }
 
   /**
    * Every host runs the autoscalers on the samples of all nodes, but only the first that serves
-   * acts.
+   * acts, and only with a majority.
    */
   @Override
   public CompletableFuture<Void> resizeTier(String key, Tier tier, int count) {
-    return otherHosts
+    return quorum
+        .otherHosts()
         .refreshReports()
         .thenCompose(
             reports -> {
-              if (reports.stream()
-                  .anyMatch(report -> report.isServing() && report.host() < layout.hostIndex())) {
+              if (!quorum.hasMajority()
+                  || reports.stream()
+                      .anyMatch(
+                          report -> report.isServing() && report.host() < layout.hostIndex())) {
                 return Futures.getCompleted();
               }
               Set<Integer> owners = selectOwners(tier, count, reports);
@@ -131,6 +156,12 @@ public final class LiveScaling implements Autoscaler.Resizer {
                   ? Futures.getCompleted()
                   : setOwners(tier, owners);
             });
+  }
+
+  /** The nodes of a host that is cut off are idle, whatever the load of the chain. */
+  @Override
+  public boolean canMeasureTier() {
+    return quorum.hasMajority();
   }
 
   @Override
@@ -164,9 +195,7 @@ public final class LiveScaling implements Autoscaler.Resizer {
         owners.equals(previous.ranges().listOwners())
             ? previous.ranges()
             : previous.ranges().resize(owners);
-    // The time orders the changes of hosts that are cut off from each other.
-    TierRanges change =
-        new TierRanges(Math.max(previous.version() + 1, System.currentTimeMillis()), tier, ranges);
+    TierRanges change = new TierRanges(HostMessage.createVersion(previous.version()), tier, ranges);
     membership.mergeChange(change);
     return applyChange(change);
   }
@@ -190,8 +219,21 @@ public final class LiveScaling implements Autoscaler.Resizer {
     reports.stream()
         .filter(Report::isServing)
         .forEach(report -> freeSlotsByHost.put(report.host(), report.freeSlotCount()));
+    freeSlotsByHost.keySet().removeIf(quorum::isRetired);
+    NodeStates states = mergeStates(reports);
     return new OwnerSelector(listHosts(tier), layout.hostCount(), freeSlotsByHost)
-        .selectOwners(getLatestChange(tier).ranges().listOwners(), count);
+        .selectOwners(
+            getLatestChange(tier).ranges().listOwners(),
+            index -> nodes.canServe(scenario.topology().getNodeIndex(tier, index), states),
+            count);
+  }
+
+  private NodeStates mergeStates(List<Report> reports) {
+    return nodes.getStates(List.of(), List.of()).mergeReports(reports);
+  }
+
+  private List<Integer> listNodes(Tier tier, Set<Integer> owners) {
+    return owners.stream().map(index -> scenario.topology().getNodeIndex(tier, index)).toList();
   }
 
   private Tier parseTier(String name) {

@@ -1,6 +1,8 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.testbed.scenario.Scenario;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,7 +12,9 @@ public final class LoadRate {
   /** The generators and the chain's memory are sized for the scenario's own rate. */
   private static final int MAX_PERCENT = 500;
 
-  private static final Pattern SYNTAX = Pattern.compile("([0-9]+(?:\\.[0-9]+)?)(%?)");
+  /** Commas may separate thousands, as they do in every rate that is printed. */
+  private static final Pattern SYNTAX =
+      Pattern.compile("((?:[0-9]+|[1-9][0-9]{0,2}(?:,[0-9]{3})+)(?:\\.[0-9]+)?)(%?)");
 
   private LoadRate() {}
 
@@ -20,7 +24,7 @@ public final class LoadRate {
     double maxRate = scenarioRate * MAX_PERCENT / 100;
     Matcher matcher = SYNTAX.matcher(text.strip());
     if (matcher.matches()) {
-      double number = Double.parseDouble(matcher.group(1));
+      double number = Double.parseDouble(matcher.group(1).replace(",", ""));
       double rate = matcher.group(2).isEmpty() ? number : scenarioRate * number / 100;
       if (rate <= maxRate) {
         return rate;
@@ -41,6 +45,11 @@ public final class LoadRate {
   }
 
   static String formatRate(double requestsPerSecond) {
-    return String.format(Locale.ROOT, "%,.0f requests/s", requestsPerSecond);
+    // Three significant digits keep a small rate from reading as 0.
+    BigDecimal rate = BigDecimal.valueOf(requestsPerSecond);
+    return (requestsPerSecond < 100
+            ? rate.round(new MathContext(3)).stripTrailingZeros().toPlainString()
+            : String.format(Locale.ROOT, "%,.0f", requestsPerSecond))
+        + " requests/s";
   }
 }

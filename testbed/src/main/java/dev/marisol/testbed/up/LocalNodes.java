@@ -45,7 +45,7 @@ record LocalNodes(
         selectNodes(node -> !cluster.hasProcess(node)),
         selectNodes(node -> !injector.isRunning(node)),
         selectNodes(injector::isInTransition),
-        Set.copyOf(injector.listKilledNodes()),
+        selectNodes(injector.listKilledNodes()::contains),
         selectNodes(node -> isIntactReplica(node) && !reservedDisks.contains(node)),
         List.copyOf(cluster.getFailures().values()),
         faults);
@@ -79,6 +79,15 @@ record LocalNodes(
     return topology.getTier(sample.node()) == Tier.STORE
         ? samples.findRecentSample(sample.node()).isPresent()
         : loop.nanoTime() - sample.nanoTime() <= MAX_SAMPLE_AGE_NANOS;
+  }
+
+  /** Returns whether {@code node}, of any host, runs and reports, and is not being drained. */
+  boolean canServe(int node, NodeStates states) {
+    return !states.stopped().contains(node)
+        && !states.down().contains(node)
+        && !injector.getScaler().isDrained(node)
+        && samples.getSamples().stream()
+            .anyMatch(sample -> sample.node() == node && isCurrent(sample));
   }
 
   /**

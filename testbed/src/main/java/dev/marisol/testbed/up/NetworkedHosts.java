@@ -169,9 +169,8 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   @Override
-  public CompletableFuture<String> forwardControls(
-      HostMessage.Controls controls, Duration timeout) {
-    return callHosts(links.listOtherHosts(), controls, timeout)
+  public CompletableFuture<String> forwardChange(HostMessage change, Duration timeout) {
+    return callHosts(links.listOtherHosts(), change, timeout)
         .thenApply(results -> describeResults(results, Set.of()));
   }
 
@@ -207,6 +206,14 @@ final class NetworkedHosts implements OtherHosts {
             new IOException(describeAbsence(host) + "; nothing was applied"));
       }
     }
+  }
+
+  @Override
+  public List<Report> listRecentReports() {
+    return reportsByHost.values().stream()
+        .map(ReceivedReport::report)
+        .filter(report -> isReplying(report.host()))
+        .toList();
   }
 
   @Override
@@ -392,7 +399,9 @@ final class NetworkedHosts implements OtherHosts {
         repairs.getReport(),
         membership.listChanges(),
         membership.getHosts().listAddedEntries(),
-        console.getScaling().countFreeSlots());
+        console.getScaling().countFreeSlots(),
+        console.getLoad().getLatestLoad(),
+        console.getLoad().getSentRate());
   }
 
   private void pollHosts(ClusterConsole console) {
@@ -405,6 +414,7 @@ final class NetworkedHosts implements OtherHosts {
         removeSamples(host, List.of());
       }
     }
+    console.getLoad().updateShare();
     group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> pollHosts(console));
   }
 
@@ -432,6 +442,7 @@ final class NetworkedHosts implements OtherHosts {
     }
     if (acceptsRequests) {
       var unusedNotes = console.adoptControls(report.controls());
+      var unusedChange = console.getLoad().adoptLoad(report.load());
     }
   }
 
@@ -506,6 +517,9 @@ final class NetworkedHosts implements OtherHosts {
     }
     if (message instanceof HostMessage.Controls controls) {
       return console.adoptControls(controls).thenApply(notes -> new Result(true, notes));
+    }
+    if (message instanceof HostMessage.Load load) {
+      return console.getLoad().adoptLoad(load).thenApply(done -> new Result(true, ""));
     }
     if (message instanceof HostMessage.FaultKeys fault) {
       // The message may have waited in a socket for any time, so its sender is asked again.

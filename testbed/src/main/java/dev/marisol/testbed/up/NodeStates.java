@@ -2,6 +2,7 @@ package dev.marisol.testbed.up;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.settings.Topology;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -62,6 +63,19 @@ record NodeStates(
   NodeStates limitIntactTo(Set<Integer> replicas) {
     Set<Integer> limited = intact.stream().filter(replicas::contains).collect(Collectors.toSet());
     return new NodeStates(down, stopped, inTransition, killed, limited, failures, faults);
+  }
+
+  /** Returns whether {@code node} has no process, although no fault or start explains that. */
+  boolean hasDied(int node) {
+    return down.contains(node) && !stopped.contains(node);
+  }
+
+  /** Returns the labels of the active faults. */
+  List<String> listFaultLabels(Topology topology) {
+    return Stream.concat(
+            faults.stream().map(FaultSummary::label),
+            killed.stream().sorted().map(node -> "kill " + topology.getNodeName(node)))
+        .toList();
   }
 
   Stream<Integer> streamNodes() {

@@ -37,9 +37,11 @@ interface OtherHosts {
     return Optional.empty();
   }
 
-  /** Completes with a line for each host or node that switches later, or fails if a node died. */
-  default CompletableFuture<String> forwardControls(
-      HostMessage.Controls controls, Duration timeout) {
+  /**
+   * Sends a control set or a load to every host. Completes with a line for each host or node that
+   * adopts it later, or fails if a process died.
+   */
+  default CompletableFuture<String> forwardChange(HostMessage change, Duration timeout) {
     return CompletableFuture.completedFuture("");
   }
 
@@ -58,6 +60,11 @@ interface OtherHosts {
 
   /** Throws unless each other host of {@code nodes} accepts requests, by {@code reports}. */
   default void requireHosts(Set<Integer> nodes, List<HostMessage.Report> reports) {}
+
+  /** Returns the latest report of each other host that replies. */
+  default List<HostMessage.Report> listRecentReports() {
+    return List.of();
+  }
 
   /** Completes with a report from each host that replies, which it made after this call. */
   default CompletableFuture<List<HostMessage.Report>> refreshReports() {

@@ -1,6 +1,6 @@
 package dev.marisol.testbed.up;
 
-import java.util.Comparator;
+import dev.marisol.testbed.fault.ClusterScaler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +11,9 @@ import java.util.function.IntPredicate;
 /**
  * Chooses the nodes of a resized tier, by their indexes within it. For one use.
  *
- * <p>It keeps the present nodes on hosts that reply, and adds nodes only on hosts with room. An
- * added host gets its even share first, since it began without nodes. A node of a silent host stays
- * only if no other host can take its place.
+ * <p>It keeps the present nodes on hosts that reply, those that serve first, and adds nodes only on
+ * hosts with room. An added host gets its even share first, since it began without nodes. A node of
+ * a silent host stays only if no other host can take its place.
  */
 final class OwnerSelector {
   private final List<Integer> hostsBySlot;
@@ -21,7 +21,10 @@ final class OwnerSelector {
   private final Map<Integer, Integer> freeCountsByHost;
   private final Set<Integer> owners = new TreeSet<>();
 
-  /** {@code freeCountsByHost} has each host that replies, and how many further nodes fit on it. */
+  /**
+   * {@code freeCountsByHost} has each host that replies and is not retired, and how many further
+   * nodes fit on it.
+   */
   OwnerSelector(
       List<Integer> hostsBySlot, int originalHostCount, Map<Integer, Integer> freeCountsByHost) {
     this.hostsBySlot = hostsBySlot;
@@ -30,18 +33,17 @@ final class OwnerSelector {
   }
 
   /** Returns {@code count} nodes, or as many as fit. */
-  Set<Integer> selectOwners(Set<Integer> previousOwners, int count) {
-    previousOwners.stream()
+  Set<Integer> selectOwners(Set<Integer> previousOwners, IntPredicate canServe, int count) {
+    List<Integer> rankedOwners = ClusterScaler.rankOwners(previousOwners, canServe);
+    rankedOwners.stream()
         .filter(slot -> freeCountsByHost.containsKey(hostsBySlot.get(slot)))
-        .sorted(Comparator.naturalOrder())
         .limit(count)
         .forEach(owners::add);
-    int evenShare = (count + freeCountsByHost.size() - 1) / freeCountsByHost.size();
+    int evenShare = (int) Math.ceil((double) count / Math.max(1, freeCountsByHost.size()));
     addOwners(count, host -> host >= originalHostCount && countOwners(host) < evenShare);
     addOwners(count, host -> true);
-    previousOwners.stream()
+    rankedOwners.stream()
         .filter(slot -> !owners.contains(slot))
-        .sorted(Comparator.naturalOrder())
         .limit(count - owners.size())
         .toList()
         .forEach(owners::add);

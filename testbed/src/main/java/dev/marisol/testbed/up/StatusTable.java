@@ -8,7 +8,6 @@ import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +54,7 @@ record StatusTable(
     Stream.of(conflicts, states.failures(), notes)
         .flatMap(List::stream)
         .forEach(line -> table.append(line).append(System.lineSeparator()));
-    List<String> faults = new ArrayList<>();
-    states.faults().forEach(fault -> faults.add(fault.label()));
-    states.killed().stream()
-        .sorted()
-        .forEach(node -> faults.add("kill " + topology.getNodeName(node)));
+    List<String> faults = states.listFaultLabels(topology);
     return table
         + "controls: %s%nactive faults: %s%n"
             .formatted(controls, faults.isEmpty() ? "none" : String.join("; ", faults));

@@ -185,6 +185,9 @@ function zoomToSelection(plot) {
 
 function setZoom(range) {
   zoomRange = range;
+  const notice = document.getElementById('zoom');
+  notice.hidden = !range;
+  notice.textContent = range ? `The charts show only ${range[0]} to ${range[1]} s. Double-click one to show all of the time.` : '';
   for (const plot of plots) {
     plot.setSelect({left: 0, width: 0}, false);
     plot.setData(plot.data);

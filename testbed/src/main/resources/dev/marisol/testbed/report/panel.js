@@ -67,6 +67,10 @@ function createForm(id, title, onSubmit, ...children) {
   const form = createElement('form', '',
     createElement('h3', '', title, createElement('span', 'muted state')), createElement('div', 'fields', ...children));
   form.id = id;
+  // The first click of a double click has already sent the request.
+  form.addEventListener('click', event => {
+    if (event.detail > 1 && event.target.type === 'submit') event.preventDefault();
+  });
   form.addEventListener('submit', event => {
     event.preventDefault();
     onSubmit(Object.fromEntries(new FormData(form, event.submitter)));
@@ -125,7 +129,7 @@ function renderPanel(panel) {
       createLoadForm(panel), createControlsForm(), createFaultForm(panel), createScaleForm(panel), outcome));
   }
   const showState = (id, text) => { document.querySelector(`#${id} .state`).textContent = text; };
-  showState('load', `${formatCount(Math.round(panel.load_rate))} of the scenario's ${formatCount(Math.round(panel.scenario_rate))} requests/s; it books real seats`);
+  showState('load', `${formatCount(panel.load_rate)} of the scenario's ${formatCount(Math.round(panel.scenario_rate))} requests/s; it books real seats`);
   showState('controls', panel.controls);
   showState('scale', Object.entries(panel.node_counts_by_tier).map(([tier, count]) => `${count} ${tier}`).join(', '));
   document.querySelectorAll('#controls button').forEach(button => {

@@ -14,6 +14,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -79,11 +80,37 @@ class ClusterScalerTest {
     assertThat(host.getMembers().listMembers()).containsExactly(0, 1, 2, 4, 5);
   }
 
+  @Example
+  void scaleInRemovesKilledAndDrainedNodesFirst() {
+    Host host = new Host(ControlSet.ON, Set.of());
+    host.killedNodes.add(SLOTS.get(0));
+    var unusedDrain = host.scaler.drainNode(SLOTS.get(1));
+
+    CompletableFuture<Void> resize = host.scaler.resizeTier("resize", Tier.CACHE, 1);
+    host.world.runFor(SECONDS.toNanos(20));
+
+    assertThat(resize).isCompleted();
+    assertThat(host.getMembers().listMembers()).containsExactly(2);
+    assertThat(host.violations).isEmpty();
+  }
+
+  @Example
+  void scaleInRemovesTheNodesOfALostHostFirst() {
+    Host host = new Host(ControlSet.ON, Set.of(SLOTS.get(0)));
+
+    CompletableFuture<Void> resize = host.scaler.resizeTier("resize", Tier.CACHE, 2);
+    host.world.runFor(SECONDS.toNanos(20));
+
+    assertThat(resize).isCompleted();
+    assertThat(host.getMembers().listMembers()).containsExactly(1, 2);
+  }
+
   /** Its processes take 1 s to start. No host has {@code lostNodes}. */
   private static final class Host implements ClusterScaler.Processes {
     final SimulatedWorld world = new SimulatedWorld(1, 0);
     final EventLoop loop = world.getLoop();
     final List<String> violations = new ArrayList<>();
+    final Set<Integer> killedNodes = new HashSet<>();
     final ClusterScaler scaler;
     private final Set<Integer> lostNodes;
 
@@ -104,6 +131,11 @@ class ClusterScalerTest {
     @Override
     public boolean isLocal(int node) {
       return !lostNodes.contains(node);
+    }
+
+    @Override
+    public boolean isRunning(int node) {
+      return !killedNodes.contains(node) && stopCounts[SLOTS.indexOf(node)] == 0;
     }
 
     @Override

@@ -52,9 +52,16 @@ class HostListTest {
 
   @Test
   void rejectsShortTokenWithoutPrintingIt() {
-    assertThatThrownBy(() -> HostList.parseEntries(NAMES, 0, 1, 10000, "0.0.0.0", "hunter2"))
+    assertThatThrownBy(() -> SharedSecret.deriveKey("hunter2", NAMES))
         .hasMessageContaining("MARISOL_TOKEN")
         .hasMessageNotContaining("hunter2");
+  }
+
+  /** The expected key is from Python's hashlib.pbkdf2_hmac, with 600,000 iterations. */
+  @Test
+  void stretchesTheSecretWithTheHostsAsSalt() {
+    assertThat(SharedSecret.deriveKey("0123456789abcdef", List.of("a", "b")))
+        .isEqualTo("7236ad04e82e185c56f5e4280869e08ee54c4f03d6a42e7ded8ca56ea05314ee");
   }
 
   @Test
@@ -230,6 +237,22 @@ class HostListTest {
                 HostAddressCheck.findLocalIndex(
                     createList(List.of("127.0.0.1", "127.0.0.2"), 10000)))
         .hasMessageContaining("got host 0 (127.0.0.1), host 1 (127.0.0.2)");
+  }
+
+  @Test
+  void listensOnTheListedAddressOnlyIfTheOtherHostsCanReachIt() {
+    assertThat(
+            HostAddressCheck.findListedAddress(
+                createList(List.of("127.0.0.2", "127.0.0.3"), 10000)))
+        .isEqualTo("127.0.0.2");
+    assertThatThrownBy(
+            () -> HostAddressCheck.findListedAddress(createList(List.of("224.0.0.1"), 10000)))
+        .hasMessageContaining("224.0.0.1 is none of its addresses; behind NAT, give --bind");
+    assertThatThrownBy(
+            () ->
+                HostAddressCheck.findListedAddress(
+                    createList(List.of("127.0.1.1", "224.0.0.1"), 10000)))
+        .hasMessageContaining("other machines cannot reach");
   }
 
   private static HostList createList(List<String> names, int basePort) {

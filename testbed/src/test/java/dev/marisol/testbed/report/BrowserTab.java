@@ -98,6 +98,13 @@ final class BrowserTab implements AutoCloseable, WebSocket.Listener {
     evaluate(select(selector) + ".click()");
   }
 
+  /** Sends the two clicks of a double click, which the browser numbers in {@code detail}. */
+  void doubleClickElement(String selector) throws Exception {
+    evaluate(
+        "[1, 2].forEach(detail => %s.dispatchEvent(new MouseEvent('click', {detail, bubbles: true, cancelable: true})))"
+            .formatted(select(selector)));
+  }
+
   void setValue(String selector, String value) throws Exception {
     evaluate(
         "Object.assign(%s, {value: %s}).dispatchEvent(new Event('change', {bubbles: true}))"

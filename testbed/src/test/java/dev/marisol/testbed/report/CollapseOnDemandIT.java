@@ -62,11 +62,18 @@ class CollapseOnDemandIT {
       tab.clickElement("#controls [value=on]");
       tab.waitForText("h1", "^servingThe built-in load gets every answer in time");
       tab.setValue("#scale [name=tier]", "booking");
+      tab.setValue("#scale [name=count]", "10000000000");
+      tab.clickElement("#scale button");
+      tab.waitForText("#outcome", "the request is invalid: .*10000000000");
       tab.setValue("#scale [name=count]", "3");
       tab.clickElement("#scale button");
       tab.waitForText("#outcome", "the booking tier now has .*booking-2");
       tab.waitForText("#scale .state", "3 booking");
       tab.saveScreenshot(SCREENSHOTS.resolve("live-rescued.png"));
+
+      tab.evaluate("plots[0].setSelect({left: 10, width: 100})");
+      tab.waitForText("#zoom:not([hidden])", "The charts show only \\d+ to \\d+ s");
+      tab.saveScreenshot(SCREENSHOTS.resolve("live-zoomed.png"));
 
       tab.clickElement("#load [value='0']");
       tab.waitForText("h1", "^idle");
@@ -87,10 +94,11 @@ class CollapseOnDemandIT {
   private static void collapseChain(BrowserTab tab) throws Exception {
     tab.clickElement("#controls [value=off]");
     tab.waitForText("#outcome", "controls are now off");
-    tab.clickElement("#fault button");
+    tab.doubleClickElement("#fault button");
     tab.waitForText("#outcome", "slowdown applied to store-0-0");
     tab.waitForText("h1", "Active faults: slowdown");
     tab.waitForText("h1", "No fault is active");
+    assertThat(tab.readText("#bands")).containsOnlyOnce("slowdown");
     Thread.sleep(COLLAPSE_MILLIS);
     assertThat(tab.readText("h1"))
         .containsPattern(

@@ -171,6 +171,17 @@ class LiveStatusTest {
     assertThat(page.renderData(10 * SECOND, null)).contains("No fault is active.");
   }
 
+  @Test
+  void endsKillOnceItsNodesAreRebuiltOrRemoved() {
+    addSamples(0, Metric.RIDER_ANSWERS);
+    addFault(0, FaultType.KILL, List.of(0, 1));
+    page.addEvent(new Event.ReplicaMoved(SECOND, 1, 256));
+    assertThat(page.renderData(10 * SECOND, null)).contains("Active faults: kill gateway.");
+
+    page.addEvent(new Event.PresenceChanged(2 * SECOND, 0, false));
+    assertThat(page.renderData(10 * SECOND, null)).contains("No fault is active.");
+  }
+
   private void addFault(int index, FaultType type, List<Integer> nodes) {
     page.addEvent(
         new Event.FaultStarted(

@@ -58,10 +58,13 @@ class HostMessageTest {
                         .cacheNodes()
                         .ranges())),
             List.of("d"),
-            3),
+            3,
+            new HostMessage.Load(1, 200),
+            100),
+        new HostMessage.Load(1, 200),
         new HostMessage.GetReport(List.of("d"), marks),
         controls,
-        new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
+        new FaultKeys(7, "kill cache", Map.of("type", "kill"), Map.of(2, 0), false));
   }
 
   @ParameterizedTest

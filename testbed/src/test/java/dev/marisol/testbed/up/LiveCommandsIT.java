@@ -11,6 +11,7 @@ import dev.marisol.testbed.MarisolProcess;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.hosts.SharedSecret;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
@@ -149,11 +150,28 @@ class LiveCommandsIT {
   void refusesFaultThatItsSenderNoLongerAwaits() throws Exception {
     HostMessage fault =
         new HostMessage.FaultKeys(
-            7, "flush cache", Map.of("type", "flush", "target", "cache"), false);
+            7, "flush cache", Map.of("type", "flush", "target", "cache"), Map.of(2, 2), false);
 
     assertThat(sendToLastHost(fault))
         .contains(
             new HostMessage.Result(false, "flush cache was not applied: the request expired"));
+  }
+
+  /** Sends host 2 a fault for node 3, as a host would that has not heard of its move to host 0. */
+  @Test
+  void refusesFaultForATargetThatHasMoved() throws Exception {
+    HostMessage fault =
+        new HostMessage.FaultKeys(
+            7,
+            "kill store-0-0",
+            Map.of("type", "kill", "target", "store-0-0"),
+            Map.of(3, 2),
+            false);
+
+    assertThat(sendToLastHost(fault))
+        .contains(
+            new HostMessage.Result(
+                false, "kill store-0-0 was not applied: store-0-0 has just been moved or removed"));
   }
 
   /** Sends host 2 what it would hear from a host that switched earlier, while it was cut off. */
@@ -171,9 +189,10 @@ class LiveCommandsIT {
     for (String assignment : ASSIGNMENTS) {
       document = document.withAssignment(assignment);
     }
+    List<String> names = Collections.nCopies(3, "127.0.0.1");
     HostList hosts =
         HostList.parseEntries(
-            Collections.nCopies(3, "127.0.0.1"), 0, 3, basePort, "127.0.0.1", "0123456789abcdef");
+            names, 0, 3, basePort, "127.0.0.1", SharedSecret.deriveKey("0123456789abcdef", names));
     String token =
         hosts.deriveRunToken(ControlSet.ON, "up\0" + document.withoutFaults().resolve().yaml());
     try (NettyEventLoop loop = NettyEventLoop.start("sender", PollSchedule.IMMEDIATE)) {

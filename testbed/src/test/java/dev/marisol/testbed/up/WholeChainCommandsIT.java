@@ -1,0 +1,222 @@
+package dev.marisol.testbed.up;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.marisol.node.process.PortLease;
+import dev.marisol.testbed.MarisolProcess;
+import dev.marisol.testbed.cluster.ClusterFile;
+import dev.marisol.testbed.run.JsonFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.ArrayUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What the commands do to the nodes and the load of other hosts. Host N is 127.0.0.(N + 1), and
+ * none is given {@code --bind}. The nodes go to the hosts in turn, from gateway-0 on host 0.
+ */
+@Timeout(300)
+@EnabledOnOs(OS.LINUX)
+class WholeChainCommandsIT {
+  private static final int HOST_COUNT = 3;
+  private static final int PORT_COUNT = 63;
+  private static final int LOAD_RATE = 150;
+  private static final Pattern SERVED_COUNT = Pattern.compile("(?m)^gateway-0 .* (\\d+) +\\d+$");
+
+  private final List<MarisolProcess> processes = new ArrayList<>();
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  @AutoClose private final PortLease ports = new PortLease();
+  private final int basePort = ports.acquirePorts(PORT_COUNT);
+
+  @TempDir private Path root;
+
+  WholeChainCommandsIT() throws IOException {}
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    processes.forEach(MarisolProcess::close);
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+  }
+
+  @Test
+  void loadIsTheRateOfTheWholeChain() throws Exception {
+    startHosts(1, "--load=" + LOAD_RATE);
+    waitForChainRate();
+
+    processes.get(2).close();
+    getHost(0).waitForStatus("host 2 \\S+ does not reply.*load: 150 requests/s\\R");
+    waitForChainRate();
+
+    assertThat(getHost(1).runCommand(0, "load", "0")).contains("host 2", "did not confirm");
+    assertThat(getHost(0).getStatus()).doesNotContain("load:");
+    MarisolProcess.waitUntil("the load ends", () -> measureServedRate() == 0);
+  }
+
+  @Test
+  void listensOnlyOnItsListedAddress() throws Exception {
+    startHosts(1);
+    int port = URI.create(readClusterFile(getHost(0)).gateways().get(0)).getPort();
+
+    new Socket(getAddress(0), port).close();
+    assertThatThrownBy(() -> new Socket(getAddress(HOST_COUNT), port).close())
+        .isInstanceOf(ConnectException.class);
+  }
+
+  @Test
+  void neverStopsTheLastRunningNodeAndReportsADeathOnAnotherHost() throws Exception {
+    startHosts(2);
+    LiveChain chain = getHost(0);
+    chain.injectFault(0, "kill booking-0");
+    MarisolProcess.waitUntil(
+        "the page shows a fault of another host",
+        () -> readHeadline(chain).contains("kill booking-0"));
+    assertThat(chain.runCommand(0, "scale", "booking", "1")).contains("now has booking-1");
+    MarisolProcess.waitUntil(
+        "the removal ends the kill", () -> readHeadline(getHost(1)).contains("No fault is active"));
+    assertThat(chain.runCommand(0, "scale", "booking", "2")).doesNotContain("not running");
+
+    chain.injectFault(0, "drain booking-0 --duration 120s");
+    assertThat(chain.injectFault(2, "drain booking-1 --duration 1s")).contains("must leave a node");
+    assertThat(chain.runCommand(0, "scale", "booking", "1")).contains("now has booking-1");
+    new BookingClient(chain.directory()).bookSeats(0, 3);
+
+    // Three hosts, and three ports for each of seven nodes and of three rebuilt replicas.
+    for (int port = basePort + 33; port < basePort + PORT_COUNT; port++) {
+      for (int host = 1; host < HOST_COUNT; host++) {
+        listeners.add(new ServerSocket(port, 1, getAddress(host)));
+      }
+    }
+    assertThat(chain.runCommand(3, "scale", "cache", "4")).containsPattern("cache-\\d died");
+  }
+
+  /** The tier is idle, so a host that acted alone would keep only its own node. */
+  @Test
+  void autoscalerWithoutAMajorityChangesNothing() throws Exception {
+    startHosts(
+        3,
+        "--set=autoscaler.booking={min_count: 1, max_count: 3, interval: 2s, scale_in_delay: 20s}");
+    processes.get(0).close();
+    processes.get(1).close();
+
+    Thread.sleep(SECONDS.toMillis(28));
+
+    assertThat(getHost(2).getStatus()).contains("booking-0", "booking-1", "booking-2");
+  }
+
+  @Test
+  void pageWatchesTheNodesOfARestoredResize() throws Exception {
+    LiveChain chain = new LiveChain(root.resolve("chain"));
+    MarisolProcess up = startUp("chain", 2);
+    up.waitForOutput("Serving");
+    chain.runCommand(0, "scale", "gateway", "2");
+    chain.runCommand(0, "scale", "booking", "1");
+    up.close();
+
+    startUp("chain", 2).waitForOutput("Serving");
+    ProcessHandle.of(chain.getPid("gateway-1")).orElseThrow().destroyForcibly();
+    Thread.sleep(SECONDS.toMillis(5));
+
+    assertThat(readHeadline(chain)).contains("gateway-1").doesNotContain("booking-1");
+  }
+
+  private static String readHeadline(LiveChain host) throws IOException {
+    URI dataUrl = URI.create(readClusterFile(host).pageUrl()).resolve("data.json");
+    try (InputStream data = dataUrl.toURL().openStream()) {
+      return new ObjectMapper().readTree(data).get("headline").asText();
+    }
+  }
+
+  /** Three hosts that each send the whole rate, or two that keep their thirds, never get there. */
+  private void waitForChainRate() throws Exception {
+    MarisolProcess.waitUntil(
+        "the gateway serves the chain's rate twice in a row",
+        () -> isChainRate(measureServedRate()) && isChainRate(measureServedRate()));
+  }
+
+  private static boolean isChainRate(double rate) {
+    return Math.abs(rate / LOAD_RATE - 1) < 0.15;
+  }
+
+  private double measureServedRate() throws InterruptedException {
+    long firstCount = readServedCount();
+    long startNanos = System.nanoTime();
+    Thread.sleep(SECONDS.toMillis(4));
+    return (double) (readServedCount() - firstCount)
+        * 1e9
+        / (double) (System.nanoTime() - startNanos);
+  }
+
+  private long readServedCount() {
+    return SERVED_COUNT
+        .matcher(getHost(0).getStatus())
+        .results()
+        .mapToLong(match -> Long.parseLong(match.group(1)))
+        .sum();
+  }
+
+  private void startHosts(int bookingNodeCount, String... options) throws Exception {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      startUp(
+          Integer.toString(host),
+          bookingNodeCount,
+          ArrayUtils.addAll(
+              options,
+              "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+              "--host-index=" + host,
+              "--base-port=" + basePort));
+    }
+    for (MarisolProcess process : processes) {
+      process.waitForOutput("Serving");
+    }
+  }
+
+  private MarisolProcess startUp(String name, int bookingNodeCount, String... options)
+      throws IOException {
+    MarisolProcess up =
+        new MarisolProcess(
+            Files.createTempDirectory(root, "up"),
+            ArrayUtils.insert(
+                0,
+                options,
+                "up",
+                "--scale=0.1",
+                "--set=topology={gateways: 1, booking_nodes: %d, cache_nodes: 1, store_shards: 1}"
+                    .formatted(bookingNodeCount),
+                "--output=" + root.resolve(name)));
+    processes.add(up);
+    return up;
+  }
+
+  private LiveChain getHost(int host) {
+    return new LiveChain(root.resolve(Integer.toString(host)));
+  }
+
+  private static InetAddress getAddress(int host) throws IOException {
+    return InetAddress.getByAddress(new byte[] {127, 0, 0, (byte) (host + 1)});
+  }
+
+  private static ClusterFile readClusterFile(LiveChain host) throws IOException {
+    return JsonFiles.readFile(host.directory().resolve(ClusterFile.FILE_NAME), ClusterFile.class);
+  }
+}
