@@ -94,6 +94,9 @@ A new host names itself in its first request for a report. The list only grows, 
 
 Replicas needed nothing but a longer list of zones, since a generation already names its host. Two hosts that join with one index at the same moment can each convince some hosts, so they must join one at a time.
 
+Later, `JoinOrder` removed that rule. A host that joins names itself only to the first host that replies, and starts no node until a report lists it; the others hear of it from that host. Consensus on the list would also cover two joins on different
+sides of a partition, but no host could then join a chain that has lost half of its machines, which is when one is needed. The cost is 3 s at a join while host 0 is down. `JoinOrderTest` fails if a candidate names itself to every host.
+
 ## The autoscaler with `up --hosts`
 
 Every host runs it on the samples of all nodes, and a host drops its decision if a lower one serves. Electing one host that measures would lose the pending start delay and the scale-in window with that host.

@@ -63,6 +63,7 @@ final class NetworkedHosts implements OtherHosts {
   private final ReportFilter filter;
   private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
+  private final JoinOrder joinOrder;
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
@@ -92,6 +93,7 @@ final class NetworkedHosts implements OtherHosts {
     this.topology = topology;
     this.layout = layout;
     this.group = group;
+    joinOrder = new JoinOrder(hosts, group.getLoop().nanoTime());
     List<Integer> originalHosts = hosts.assignNodes(topology);
     links =
         new HostLinks<>(
@@ -149,13 +151,16 @@ final class NetworkedHosts implements OtherHosts {
     return Futures.waitUntil(
             group.getLoop(),
             () ->
-                isChainServing
-                    || hostConflict != null
-                    || ((!reportsByHost.isEmpty() || membership.countHosts() == 1)
-                        && IntStream.range(0, topology.storeShards())
-                            .flatMap(this::streamOtherReplicas)
-                            .allMatch(node -> findReport(node).isPresent())))
+                hostConflict != null
+                    || (joinOrder.hasJoined() && (isChainServing || hasReportsOfAllReplicas())))
         .thenApply(known -> reportsByHost.values().stream().map(ReceivedReport::report).toList());
+  }
+
+  private boolean hasReportsOfAllReplicas() {
+    return (!reportsByHost.isEmpty() || membership.countHosts() == 1)
+        && IntStream.range(0, topology.storeShards())
+            .flatMap(this::streamOtherReplicas)
+            .allMatch(node -> findReport(node).isPresent());
   }
 
   @Override
@@ -452,7 +457,9 @@ final class NetworkedHosts implements OtherHosts {
         .callHost(
             host,
             new HostMessage.GetReport(
-                membership.getHosts().listAddedEntries(), marks.getSharedMarks()),
+                joinOrder.selectEntries(
+                    membership.getHosts().listAddedEntries(), host, this::isReplying, requestNanos),
+                marks.getSharedMarks()),
             REPORT_TIMEOUT)
         .thenApply(
             reply ->
@@ -490,6 +497,7 @@ final class NetworkedHosts implements OtherHosts {
       hostConflict = contradiction.get();
       return false;
     }
+    joinOrder.recordReport(report.addedHosts());
     repairs.receiveReport(report.host(), accepted.repairs());
     marks.addRemoteMarks(report.host(), report.marks(), report.observedMarks());
     recordReport(report, requestNanos);

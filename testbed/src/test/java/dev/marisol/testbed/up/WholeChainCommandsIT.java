@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -151,11 +152,9 @@ class WholeChainCommandsIT {
   private void waitForChainRate() throws Exception {
     MarisolProcess.waitUntil(
         "the gateway serves the chain's rate twice in a row",
-        () -> isChainRate(measureServedRate()) && isChainRate(measureServedRate()));
-  }
-
-  private static boolean isChainRate(double rate) {
-    return Math.abs(rate / LOAD_RATE - 1) < 0.15;
+        () ->
+            DoubleStream.of(measureServedRate(), measureServedRate())
+                .allMatch(rate -> Math.abs(rate / LOAD_RATE - 1) < 0.15));
   }
 
   private double measureServedRate() throws InterruptedException {
