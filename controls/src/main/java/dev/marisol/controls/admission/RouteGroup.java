@@ -209,6 +209,11 @@ final class RouteGroup {
           && UNRELATED_RATIO * ageNanos > delayNanos
           && ageNanos < slowNanos) {
         setMember(route, true);
+      } else if (route.isBackground
+          && route.hasInitialBaseline()
+          && UNRELATED_RATIO * route.baselineNanos > delayNanos) {
+        // It began after the trial, so its baseline includes the queue, and it never looks delayed.
+        setMember(route, true);
       }
     }
   }
