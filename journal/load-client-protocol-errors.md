@@ -12,6 +12,7 @@
 | A cookie for `/users/7` was never sent to `/users/{client_index}/cart` | It was matched before that placeholder was filled | It is matched with the target that is sent | `ServiceSessionTest` |
 | Over HTTP/2, 9,000 bytes of headers made a service "down" | Netty's default of 8 KiB | 64 KiB, as over HTTP/1.1 | `ServiceClientsTest` |
 | Graceful GOAWAYs lost 9 of 8,673 requests | A stream above the last id was a lost connection | It is resent on a new connection, as is a refused stream, up to three times within the attempt | `ServiceClientsTest` |
+| An https name without a dot got no SNI, as in the proxy | Netty sends only names with a dot | `TlsClient` sets the name | `ServiceTlsTest` |
 
 **A wrong guess.** I took the path for the only input on which Netty's cookie decoder throws. A test with 20,000 random headers found that a name of one control character does too. Such a cookie is now ignored.
 

@@ -26,6 +26,8 @@ import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,6 +143,21 @@ class ExternalServiceTest {
         .allMatch(
             reason ->
                 reason.contains("credentials of 'fare'") && reason.contains("status " + status));
+  }
+
+  /** That release recorded each login and redirect as a request. These are its own figures. */
+  @Test
+  void opensServiceRunOfRelease050() throws IOException {
+    RunResult result =
+        RunChecker.checkRun(List.of(Path.of("src/test/resources/service-run-0.5.0")));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.loss().requestCount()).isEqualTo(456);
+    assertThat(result.loss().lostRequests()).isEqualTo(11);
+    assertThat(result.service().requestKinds())
+        .map(kind -> kind.statuses())
+        .containsExactly(
+            Map.of("200", 152L), Map.of("200", 141L, "200_wrong_body", 44L, "303", 152L));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
 
 /**
@@ -31,9 +32,15 @@ public final class TlsClient {
   /** {@code protocol} is the only application protocol that is offered, such as {@code h2}. */
   public TlsClient(InetSocketAddress address, String protocol) {
     this.address = address;
+    SslContextBuilder builder = SslContextBuilder.forClient();
+    String host = address.getHostString();
+    // Netty sends no server name without a dot, such as a container's. An IPv6 address has colons.
+    if (!host.contains(".") && !host.contains(":")) {
+      builder.serverName(new SNIHostName(host));
+    }
     try {
       context =
-          SslContextBuilder.forClient()
+          builder
               .trustManager(CachingTrustManager.wrapDefaultManager())
               .endpointIdentificationAlgorithm("HTTPS")
               .applicationProtocolConfig(

@@ -73,7 +73,9 @@ final class SharedRuns {
       OutputDirectory.writeScenario(directory.getPath(), scenario);
       for (int index = firstIndex; index < runs.size(); index++) {
         try {
-          executeRun(session, check, index);
+          if (!executeRun(session, check, index)) {
+            break;
+          }
         } catch (IOException failure) {
           return reportFailure(failure);
         }
@@ -82,12 +84,16 @@ final class SharedRuns {
     return exitStatus;
   }
 
-  private void executeRun(HostSession session, SharedCheck check, int runIndex)
+  /** Returns whether a further run follows. */
+  private boolean executeRun(HostSession session, SharedCheck check, int runIndex)
       throws IOException, InterruptedException {
     PlannedRun run = runs.get(runIndex);
     out.printf("%n%s%n", run.getTitle());
     session.joinRun();
-    run.execute(new ProcessRunner(session), directory.getPath(), new ProgressPrinter(out));
+    ProcessRunner runner = new ProcessRunner(session);
+    run.execute(runner, directory.getPath(), new ProgressPrinter(out));
+    // As on one host, a service whose fault may not have been removed gets no further one.
+    boolean isLast = runIndex == runs.size() - 1 || runner.mayHaveLeftFault();
     out.println("  checking");
     check.offerRun(runIndex);
     HostSession.Report report =
@@ -95,7 +101,7 @@ final class SharedRuns {
             () ->
                 isCutOff(session, hosts.localIndex())
                     ? ExitStatus.INVALID
-                    : reportRuns(check, runIndex));
+                    : reportRuns(check, runIndex, isLast));
     exitStatus = report.exitStatus();
     if (isCutOff(session, report.host())) {
       err.println("marisol: this host is cut off from every generator host, and so has no verdict");
@@ -104,7 +110,11 @@ final class SharedRuns {
           "  The report is on %s; exit status %d.%n",
           hosts.describeHost(report.host()), exitStatus);
     }
+    if (isLast) {
+      session.skipRemainingRuns();
+    }
     session.finishRun();
+    return !isLast;
   }
 
   /** A host without generators reports only once every generator host is lost. */
@@ -116,7 +126,7 @@ final class SharedRuns {
    * Checks the run at {@code lastIndex}, and the earlier ones that another host checked. The files
    * are written after each run, since a signal may end the next.
    */
-  private int reportRuns(SharedCheck check, int lastIndex) {
+  private int reportRuns(SharedCheck check, int lastIndex, boolean endsSeries) {
     try {
       for (int index = 0; index <= lastIndex; index++) {
         PlannedRun run = runs.get(index);
@@ -124,7 +134,7 @@ final class SharedRuns {
           check.checkRun(index).ifPresent(result -> addResult(run, result));
         }
       }
-      if (lastIndex < runs.size() - 1) {
+      if (!endsSeries) {
         publishResults(new PrintWriter(Writer.nullWriter()));
         return ResultCommands.getExitStatus(resultsByRun);
       }

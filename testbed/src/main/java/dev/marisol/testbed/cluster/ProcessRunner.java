@@ -38,6 +38,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class ProcessRunner implements ChainRunner {
 
   private final @Nullable HostSession session;
   private boolean hasRunService;
+  private boolean mayHaveLeftFault;
 
   /** Creates a runner that puts every process on this host, on loopback. */
   public ProcessRunner() {
@@ -97,7 +99,16 @@ public final class ProcessRunner implements ChainRunner {
                   startNanos,
                   description);
           ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
-        Run run = new Run(scenario, controls, runDirectory, listener, layout, group, ports);
+        Run run =
+            new Run(
+                scenario,
+                controls,
+                runDirectory,
+                listener,
+                layout,
+                group,
+                ports,
+                new AtomicBoolean());
         try {
           if (session != null) {
             run.runWithHosts(session, log);
@@ -107,10 +118,16 @@ public final class ProcessRunner implements ChainRunner {
             run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
           }
         } catch (IOException failure) {
+          mayHaveLeftFault = run.hasStartedServiceFault().get();
           handleFailure(failure, run, startNanos > 0, log);
         }
       }
     }
+  }
+
+  /** Returns whether a run of a user's service has failed after the start of a fault. */
+  public boolean mayHaveLeftFault() {
+    return mayHaveLeftFault;
   }
 
   /**
@@ -158,7 +175,8 @@ public final class ProcessRunner implements ChainRunner {
       ProgressListener listener,
       ClusterLayout layout,
       ProcessGroup group,
-      PortLease ports) {
+      PortLease ports,
+      AtomicBoolean hasStartedServiceFault) {
 
     void runWithHosts(HostSession session, EventLogWriter log)
         throws IOException, InterruptedException {
@@ -263,7 +281,11 @@ public final class ProcessRunner implements ChainRunner {
                       () -> startServiceLoad(proxy, load), load::sumFailureCounts),
                   directory,
                   followsAnotherRun)) {
-        runSequence(context, service, Map::of);
+        try {
+          runSequence(context, service, Map::of);
+        } finally {
+          hasStartedServiceFault.set(service.hasStartedFault());
+        }
       }
     }
 

@@ -41,7 +41,7 @@ public final class HostSession implements AutoCloseable {
   public record Report(int host, int exitStatus) {}
 
   private final HostList hosts;
-  private final int runCount;
+  private int runCount;
   private final Duration joinTimeout;
   private final NettyEventLoop loop = NettyEventLoop.start("hosts", PollSchedule.IMMEDIATE);
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -125,6 +125,11 @@ public final class HostSession implements AutoCloseable {
   /** Ends the current run on every host. */
   public void failRun(String reason) {
     updateProtocol(protocol -> protocol.failRun(reason));
+  }
+
+  /** Makes the current run the last one. Every host must call it. */
+  public void skipRemainingRuns() {
+    runCount = runIndex + 1;
   }
 
   /** Moves on to the next run. The group of this one reports nothing more. */

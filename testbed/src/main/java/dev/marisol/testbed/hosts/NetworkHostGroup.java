@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts of one run of a {@link HostSession}. Confined to the runner's event loop. */
@@ -124,10 +125,22 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
                 host ->
                     host == hosts.localIndex()
                         ? CompletableFuture.completedFuture(localBytes)
-                        : callProtocol(protocol -> protocol.getExchange().fetchShare(host, key)))
+                        : fetchShare(host, key))
             .toList();
     return Futures.runAll(shares, share -> share)
         .thenApply(done -> shares.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<byte[]> fetchShare(int host, ShareKey key) {
+    return callProtocol(protocol -> protocol.getExchange().fetchShare(host, key))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        "the data of %s is missing: %s"
+                            .formatted(
+                                session.getHosts().describeHost(host),
+                                ExceptionUtils.getRootCause(failure).getMessage()))));
   }
 
   @Override

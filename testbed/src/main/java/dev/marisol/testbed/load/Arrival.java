@@ -10,8 +10,4 @@ package dev.marisol.testbed.load;
  * @param seat applies to a booking: a seat number or {@code BookSeat.ANY_SEAT}
  */
 record Arrival(
-    long requestId, long timeNanos, int key, int gateway, boolean booking, int rider, int seat) {
-  Arrival withBooking(boolean isBooking) {
-    return new Arrival(requestId, timeNanos, key, gateway, isBooking, rider, seat);
-  }
-}
+    long requestId, long timeNanos, int key, int gateway, boolean booking, int rider, int seat) {}

@@ -193,17 +193,9 @@ final class LoadPeriod {
 
   private void sendRequest(
       int population, Arrival request, Message message, @Nullable RequestObserver observer) {
-    if (script instanceof ServiceRequestFactory) {
-      // A step may send another kind of request, such as a login.
-      clients[population].sendRequest(
-          request.withBooking(ServiceRequestFactory.getKind(message).critical()),
-          message,
-          observer);
-    } else {
-      clients[population].sendRequest(request, message, observer);
-      if (keepsBookings) {
-        readBack.onArrival(request);
-      }
+    clients[population].sendRequest(request, message, observer);
+    if (keepsBookings && !(script instanceof ServiceRequestFactory)) {
+      readBack.onArrival(request);
     }
   }
 

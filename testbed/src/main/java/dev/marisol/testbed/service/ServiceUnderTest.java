@@ -57,6 +57,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   private final ServiceCommands commands;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
   private CompletableFuture<Void> healthy = new CompletableFuture<>();
+  private volatile boolean hasStartedFault;
 
   /**
    * Creates the system of one run, which starts {@code generators} once the service has answered.
@@ -184,6 +185,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
 
   /** A fault that is not a command is a surge, which the generators apply. */
   private CompletableFuture<Void> startFault(int faultIndex, Fault fault) {
+    hasStartedFault = true;
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     recordOnFirstHost(
         timeNanos ->
@@ -200,6 +202,11 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     return fault instanceof Fault.Command && context.hosts().isFirstHost()
         ? runBlocking(() -> commands.runFault(faultIndex))
         : Futures.sleep(context.loop(), fault.duration().toNanos());
+  }
+
+  /** Thread-safe. */
+  public boolean hasStartedFault() {
+    return hasStartedFault;
   }
 
   private void recordOnFirstHost(LongFunction<Event> factory) {

@@ -44,9 +44,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs seeded random scenarios against a {@link MockShop} on a simulated clock, with the load
@@ -113,6 +115,29 @@ class ServiceLogAgreementTest {
       assertThat(result.invalidReasons()).as("%s", incident).isEmpty();
       checkVerdict(result.verdict());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Without service.login, a token store's collapse looks like the expiry of a fixed token",
+      withExceptions = AssertionError.class)
+  void findsTheCollapseOfATokenStoreWithoutALogin() throws IOException {
+    scenario =
+        ScenarioDocument.parse(
+                """
+                service: {url: http://a.test, requests: [{path: "/prices?id={id}"}]}
+                workload: {rate: 40}
+                populations: [{name: apps, share: 1}]
+                faults: [{at: 12s, type: command, start: [unused], stop: [unused], duration: 4s}]
+                """,
+                "fixed")
+            .resolve();
+    shop = new MockShop(loop, scenario.service().urls(), /* redirectsToLogin= */ false);
+
+    RunResult result = runScenario(new Incident(Failure.COOKIES_REJECTED, 100, true));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.COLLAPSED);
   }
 
   private static int drawOne(SplittableRandom random, int... values) {

@@ -32,6 +32,7 @@ import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -40,7 +41,11 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +67,7 @@ class ServiceTlsTest {
 
   private volatile SslContext serverContext;
   private volatile Protocol serverProtocol;
+  private volatile List<SNIServerName> serverNames;
   private int port;
 
   /** Both certificates are self-signed, for localhost. */
@@ -118,6 +124,9 @@ class ServiceTlsTest {
               @Override
               protected void channelRead0(ChannelHandlerContext context, Object message) {
                 if (message instanceof HttpRequest) {
+                  SSLSession session =
+                      context.pipeline().get(SslHandler.class).engine().getSession();
+                  serverNames = ((ExtendedSSLSession) session).getRequestedServerNames();
                   var response =
                       new DefaultFullHttpResponse(
                           HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT);
@@ -181,6 +190,14 @@ class ServiceTlsTest {
 
     assertThat(sendRequest(client)).isEqualTo("NOT_SENT");
     assertThat(sendRequest(client)).isEqualTo("NOT_SENT");
+  }
+
+  @Test
+  void sendsAServerNameWithoutADot() throws Exception {
+    configureServer("trusted", Protocol.HTTP1);
+
+    assertThat(sendRequest(createClient("localhost", Protocol.HTTP1))).isEqualTo("204");
+    assertThat(serverNames).containsExactly(new SNIHostName("localhost"));
   }
 
   @Test

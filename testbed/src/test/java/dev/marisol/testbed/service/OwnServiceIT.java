@@ -290,20 +290,15 @@ class OwnServiceIT {
   }
 
   /** The second host is in the same directory, so a command that it ran would be counted too. */
-  @Test
-  void runsEachCommandOnceAndVerifiesTheIdsOfBothHosts() throws Exception {
+  private void runOnTwoHosts(String... ownOptions) throws Exception {
     try (PortLease ports = new PortLease()) {
-      List<String> options =
+      List<String> options = new ArrayList<>(List.of(ownOptions));
+      options.addAll(
           List.of(
               "--allow-commands",
-              "--controls=on",
               "--hosts=127.0.0.1,127.0.0.1",
               "--bind=127.0.0.1",
-              "--base-port=" + ports.acquirePorts(2),
-              "--set=service.reset=[sh, -c, 'echo reset >>commands']",
-              "--set=faults.0.start=[sh, -c, 'echo start >>commands; touch broken']",
-              "--set=faults.0.stop=[sh, -c, 'echo stop >>commands; rm broken']",
-              "--set=service.verify=[sh, -c, 'echo verify >>commands; cp $MARISOL_ANSWERED_IDS ids']");
+              "--base-port=" + ports.acquirePorts(2)));
       writeScenario();
       startCommand(
           Stream.concat(
@@ -323,6 +318,28 @@ class OwnServiceIT {
         second.destroyForcibly();
       }
     }
+  }
+
+  @Test
+  void runsNoFurtherFaultOnTwoHostsAfterAFailedStop() throws Exception {
+    runOnTwoHosts(
+        "--controls=off,on",
+        "--set=faults.0.start=[sh, -c, 'echo start >>commands']",
+        "--set=faults.0.stop=[sh, -c, 'exit 7']");
+
+    assertExit(3, "status 7");
+    assertThat(directory.resolve("commands")).hasContent("start");
+  }
+
+  @Test
+  void runsEachCommandOnceAndVerifiesTheIdsOfBothHosts() throws Exception {
+    runOnTwoHosts(
+        "--controls=on",
+        "--set=service.reset=[sh, -c, 'echo reset >>commands']",
+        "--set=faults.0.start=[sh, -c, 'echo start >>commands; touch broken']",
+        "--set=faults.0.stop=[sh, -c, 'echo stop >>commands; rm broken']",
+        "--set=service.verify=[sh, -c, 'echo verify >>commands; cp $MARISOL_ANSWERED_IDS ids']");
+
     assertThat(directory.resolve("commands")).hasContent("reset\nstart\nstop\nverify");
     assertThat(Files.readAllLines(directory.resolve("ids")))
         .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
