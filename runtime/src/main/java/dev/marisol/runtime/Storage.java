@@ -53,6 +53,14 @@ public interface Storage {
    */
   void overwriteFileStart(String name, byte[] bytes) throws IOException;
 
+  /**
+   * Returns whether another program has deleted, replaced or resized a file since its last write.
+   * It reads only the file's attributes.
+   */
+  default boolean isChanged(String name) throws IOException {
+    return false;
+  }
+
   /** Replaces or creates a file, atomically and durably. */
   void replaceFile(String name, byte[] contents) throws IOException;
 }

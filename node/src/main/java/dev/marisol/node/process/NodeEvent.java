@@ -15,6 +15,13 @@ public sealed interface NodeEvent {
   record FilesVerified() implements NodeEvent {}
 
   /**
+   * A replica that has caught up has learned that its shard's log has committed a replacement.
+   *
+   * @param generations by replica index
+   */
+  record GenerationsCommitted(List<Integer> generations) implements NodeEvent {}
+
+  /**
    * The node's metrics, sent every 100 ms by store replicas and every 500 ms by other nodes.
    *
    * @param nanoTime {@link System#nanoTime} when the values were read

@@ -101,6 +101,7 @@ final class NodeProcess implements NodeCommand.Handler {
     process.listen();
     process.publishEvent(new NodeEvent.Ready());
     process.loop.execute(process::publishSamples);
+    process.loop.execute(process::publishGenerations);
     return process;
   }
 
@@ -196,7 +197,10 @@ final class NodeProcess implements NodeCommand.Handler {
         ReplicaMarkFile file =
             new ReplicaMarkFile(
                 Path.of(requirement.markPath()), topology.getShard(launch.nodeIndex()));
-        started.findStore().orElseThrow().startMarkGuard(requirement.marks(), file::writeMark);
+        StoreService store = started.findStore().orElseThrow();
+        store.startMarkGuard(requirement.marks(), file::writeMark);
+        // Only a chain with marks is ever reopened.
+        FileVerifier.startScrubbing(store::findRecoveredDirectory, launch.dataDirectory());
       }
     }
     return started;
@@ -217,6 +221,15 @@ final class NodeProcess implements NodeCommand.Handler {
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     loop.runAndWait(() -> loops.runCommand(command, () -> completion.complete(true)));
     completion.join();
+  }
+
+  private void publishGenerations() {
+    node.findStore()
+        .ifPresent(
+            store ->
+                store.setGenerationListener(
+                    committed ->
+                        publishEvent(new NodeEvent.GenerationsCommitted(committed.values()))));
   }
 
   private void publishSamples() {

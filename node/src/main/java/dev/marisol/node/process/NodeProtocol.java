@@ -2,6 +2,7 @@ package dev.marisol.node.process;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The codecs of the lines on a node's standard input and output. */
 public final class NodeProtocol {
@@ -12,13 +13,19 @@ public final class NodeProtocol {
   private static final String READY = "ready";
   private static final String CONFIRMED = "confirmed";
   private static final String FILES_VERIFIED = "verified";
+  private static final String GENERATIONS_PREFIX = "generations ";
 
   private NodeProtocol() {}
 
-  /** Returns a word, or the time and values of a sample, separated by spaces. */
+  /** Returns a word with any arguments, or the time and values of a sample, separated by spaces. */
   static String encodeEvent(NodeEvent event) {
     if (event instanceof NodeEvent.FilesVerified) {
       return FILES_VERIFIED;
+    }
+    if (event instanceof NodeEvent.GenerationsCommitted commit) {
+      return commit.generations().stream()
+          .map(String::valueOf)
+          .collect(Collectors.joining(" ", GENERATIONS_PREFIX, ""));
     }
     if (!(event instanceof NodeEvent.MetricsRead sample)) {
       return event instanceof NodeEvent.Ready ? READY : CONFIRMED;
@@ -36,6 +43,12 @@ public final class NodeProtocol {
     }
     if (line.equals(READY) || line.equals(CONFIRMED)) {
       return line.equals(READY) ? new NodeEvent.Ready() : new NodeEvent.Confirmed();
+    }
+    if (line.startsWith(GENERATIONS_PREFIX)) {
+      return new NodeEvent.GenerationsCommitted(
+          parseNumbers(line.substring(GENERATIONS_PREFIX.length())).stream()
+              .map(Math::toIntExact)
+              .toList());
     }
     List<Long> numbers = parseNumbers(line);
     return new NodeEvent.MetricsRead(numbers.remove(0), numbers);

@@ -271,8 +271,10 @@ public final class FileStorage implements Storage, Closeable {
     return false;
   }
 
-  private boolean isChanged(String name) throws IOException {
-    return !Objects.equals(writtenStates.get(name), findState(directory.resolve(name)));
+  @Override
+  public boolean isChanged(String name) throws IOException {
+    return writtenStates.containsKey(name)
+        && !Objects.equals(writtenStates.get(name), findState(directory.resolve(name)));
   }
 
   private void recordState(String name) throws IOException {

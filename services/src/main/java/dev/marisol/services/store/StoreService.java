@@ -33,6 +33,7 @@ import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.leadership.LeaderAssessment;
 import dev.marisol.services.store.leadership.ReplicaClients;
@@ -52,6 +53,7 @@ import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -182,6 +184,11 @@ public final class StoreService implements Service {
     return replica.getDirectory();
   }
 
+  /** Returns the directory once this replica has written its files and caught up. Thread-safe. */
+  public Optional<DataDirectory> findRecoveredDirectory() {
+    return replica.isRecovered() ? Optional.of(getDirectory()) : Optional.empty();
+  }
+
   /**
    * Makes this replica refuse to lead unless it has the bookings of {@code marks}. Call it once, in
    * the task of the query loop that starts the service.
@@ -197,6 +204,11 @@ public final class StoreService implements Service {
   /** Replaces the marks of {@link #startMarkGuard}. */
   public void setRequiredMarks(RequiredMarks marks) {
     markGuard.setRequiredMarks(marks);
+  }
+
+  /** See {@link Replica#setGenerationListener}. */
+  public void setGenerationListener(Consumer<Generations> listener) {
+    replica.setGenerationListener(listener);
   }
 
   public void setControls(StoreControls controls) {

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -337,6 +338,33 @@ class ReplacementTest {
       shard.runForMillis(50);
     }
     assertThat(shard.getTerm(0)).isEqualTo(term);
+  }
+
+  /**
+   * The last leader has sent requests that got no response: pre-votes, or those of its first term.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "2, 0, 2"})
+  void silenceThatEndedUnderAnotherLeaderDoesNotCount(int isolated, int lastLeader, int killed) {
+    SimulatedShard shard = createShard(3);
+    shard.isolate(isolated);
+    shard.runForMillis(1000);
+    if (lastLeader == 0) {
+      shard.transferLeadership(0, 1);
+      shard.runForMillis(1000);
+    }
+    shard.healLinks();
+    shard.runForMillis(20_000);
+
+    shard.getNode(killed).kill();
+    if (lastLeader == 0) {
+      shard.transferLeadership(1, 0);
+    }
+    shard.runForMillis(2000);
+
+    assertThat(shard.getMetric(lastLeader, Metric.STORE_SILENT_REPLICA)).isEqualTo(killed);
+    assertThat(shard.getMetric(lastLeader, Metric.STORE_SILENT_NANOS))
+        .isLessThan(SECONDS.toNanos(3));
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -75,6 +76,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final Set<Integer> verifiedNodes = new HashSet<>();
 
   private ChainSettings settings;
+  private volatile BiConsumer<Integer, List<Integer>> generationListener =
+      (shard, generations) -> {};
   private boolean hasLaunchedNodes;
   private volatile boolean hasClusterFile;
   private volatile @Nullable MarkRecorder markRecorder;
@@ -546,6 +549,13 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     process.sendLine(NodeProtocol.COMMANDS.encode(command), () -> {});
   }
 
+  /**
+   * Sets what receives a shard and the generations that one of its replicas knows to be committed.
+   */
+  void setGenerationListener(BiConsumer<Integer, List<Integer>> listener) {
+    generationListener = listener;
+  }
+
   NodeDisks getDisks() {
     return disks;
   }
@@ -693,6 +703,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     if (event instanceof NodeEvent.MetricsRead sample) {
       long[] values = sample.values().stream().mapToLong(Long::longValue).toArray();
       onSample.accept(new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
+    } else if (event instanceof NodeEvent.GenerationsCommitted commit) {
+      generationListener.accept(topology.getShard(node), commit.generations());
     } else if (event instanceof NodeEvent.FilesVerified) {
       verifiedNodes.add(node);
     } else {

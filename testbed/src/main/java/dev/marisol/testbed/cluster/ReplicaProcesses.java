@@ -60,7 +60,15 @@ final class ReplicaProcesses implements ReplicaControl {
               : repairs.findAddress(node, generation);
       ChildProcess process =
           cluster.launchLearner(
-              node, generation, address, getLearnerDirectory(node, generation), onSample, onDeath);
+              node,
+              generation,
+              address,
+              getLearnerDirectory(node, generation),
+              onSample,
+              () -> {
+                learnersByNode.remove(node);
+                onDeath.run();
+              });
       learnersByNode.put(node, new Learner(generation, address, process));
     } catch (IOException failure) {
       group.reportDeath(getName(node), "cannot start its learner: " + failure);
@@ -90,16 +98,14 @@ final class ReplicaProcesses implements ReplicaControl {
     learnersByNode.values().forEach(other -> cluster.sendToProcess(other.process(), command));
     if (hasLearner) {
       learnersByNode.remove(node);
-      disks.setDataDirectory(getName(node), getLearnerDirectory(node, generation));
     }
-    // A generation of this host without a learner takes over the directory, as an old disk.
-    boolean retiresDirectory = layout.hostCount() == 1 && hasLearner;
+    disks.setDataDirectory(getName(node), getLearnerDirectory(node, generation));
     cluster.replaceProcess(
         node,
         hasLearner ? requireNonNull(learner).process() : null,
         command,
         () -> {
-          if (retiresDirectory) {
+          if (layout.hostCount() == 1) {
             NodeDisks.retireDirectory(previousDirectory, getName(node), generation);
           }
         });
@@ -121,7 +127,10 @@ final class ReplicaProcesses implements ReplicaControl {
         submitFileTask(
                 () ->
                     RepairFile.writeState(
-                        group.getDirectory().getPath(), repairs.getSettings(), report),
+                        group.getDirectory().getPath(),
+                        repairs.getSettings(),
+                        repairs.listAddedHosts(),
+                        report),
                 failure -> isSaved.set(false))
             .thenRun(() -> group.getLoop().execute(() -> onDone.accept(isSaved.get())));
   }

@@ -27,7 +27,7 @@ public final class RestoredRepairs {
   private volatile RepairSettings settings;
 
   /** Null on one machine. */
-  private @Nullable HostList hosts;
+  private volatile @Nullable HostList hosts;
 
   private RestoredRepairs(
       RepairSettings settings, RepairReport saved, ClusterLayout layout, @Nullable HostList hosts) {
@@ -95,12 +95,15 @@ public final class RestoredRepairs {
   /** Returns the coordinator of the further repairs of {@code cluster}. */
   public RepairCoordinator createCoordinator(
       ProcessGroup group, ProcessCluster cluster, PortLease ports) {
-    return new RepairCoordinator(
-        settings,
-        saved,
-        group.getLoop(),
-        new ReplicaProcesses(group, cluster, this, ports),
-        group.getRecorder().getLatestSamples());
+    RepairCoordinator coordinator =
+        new RepairCoordinator(
+            settings,
+            saved,
+            group.getLoop(),
+            new ReplicaProcesses(group, cluster, this, ports),
+            group.getRecorder().getLatestSamples());
+    cluster.setGenerationListener(coordinator::adoptCommittedGenerations);
+    return coordinator;
   }
 
   /**
@@ -115,6 +118,12 @@ public final class RestoredRepairs {
   /** Thread-safe. */
   RepairSettings getSettings() {
     return settings;
+  }
+
+  /** Thread-safe. */
+  List<String> listAddedHosts() {
+    HostList current = hosts;
+    return current == null ? List.of() : current.listAddedEntries();
   }
 
   ClusterLayout getLayout() {

@@ -2,6 +2,7 @@ package dev.marisol.testbed.repair;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.EventLoop;
@@ -28,8 +29,8 @@ import org.apache.commons.lang3.Validate;
  *
  * <p>No host is in charge. Each reads the {@link RepairReport}s of all, plans the same moves, and
  * starts the learners that fall to itself. Hosts that disagree start two learners or, for a moment,
- * none. That is safe, since only the shard's log makes a learner a member. The host of an admitted
- * learner then reports the new location, and every host gives its nodes that address.
+ * none. That is safe, since only the shard's log makes a learner a member. The hosts of the shard's
+ * replicas then report the new location, and every host gives its nodes that address.
  */
 public final class RepairCoordinator {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -40,7 +41,17 @@ public final class RepairCoordinator {
   /** A running replica is moved only while no member of its shard is silent for longer. */
   private static final long MAX_HEALTHY_SILENCE_NANOS = MILLISECONDS.toNanos(500);
 
+  /** By then a leader's report shows whether a replica that has moved is silent. */
+  private static final long RETIREMENT_DELAY_NANOS =
+      REPORT_TIMEOUT_NANOS + MAX_HEALTHY_SILENCE_NANOS;
+
+  private static final long SAVE_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long LEARNER_RESTART_DELAY_NANOS = SECONDS.toNanos(10);
+
+  /** A learner that copies no booking and is not admitted for this long is ended. */
+  private static final long INITIAL_STALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  private static final long MAX_STALL_TIMEOUT_NANOS = MINUTES.toNanos(10);
 
   /** Receives each replica whose location has changed, after its process and address have. */
   @FunctionalInterface
@@ -58,22 +69,26 @@ public final class RepairCoordinator {
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Integer> learnerGenerationsByNode;
 
-  /** The learners that have died, cannot write or have found a foreign directory. */
+  /** Of the learners that have a process, or are about to. */
+  private final Map<Integer, LearnerProgress> progressByNode = new TreeMap<>();
+
+  /** The learners that have died or stalled, cannot write or have found a foreign directory. */
   private final Set<Integer> failingLearners = new TreeSet<>();
 
-  /** The replicas that are due for a repair, and for which no host has room. */
+  /** The replicas that are due for a repair or a move, and for which no host has room. */
   private final Set<Integer> unplacedNodes = new TreeSet<>();
 
   /** By shard, since when this host has heard from a leader of it without a gap. */
   private final Map<Integer, Long> reachableSinceNanos = new TreeMap<>();
 
-  /** The replicas on other hosts of which this host may still have a directory. */
-  private final Set<Integer> unretiredNodes = new TreeSet<>();
+  /** The replicas on other hosts of which this host may still have a directory, and since when. */
+  private final Map<Integer, Long> unretiredSinceNanos = new TreeMap<>();
 
   private RepairSettings settings;
   private ReplicaLocations locations;
   private volatile RepairReport ownReport;
   private boolean isPlanning;
+  private int saveCount;
 
   /** {@code saved} has the locations and learners that this host last saved. */
   public RepairCoordinator(
@@ -92,7 +107,9 @@ public final class RepairCoordinator {
     ownReport = saved;
     IntStream.range(0, settings.countHosts())
         .filter(host -> host != settings.localHost())
-        .forEach(host -> unretiredNodes.addAll(listReplicas(host)));
+        .forEach(
+            host ->
+                listReplicas(host).forEach(node -> unretiredSinceNanos.put(node, loop.nanoTime())));
   }
 
   /** Adopts settings that differ only by further hosts. */
@@ -109,7 +126,9 @@ public final class RepairCoordinator {
    * then need it to start.
    */
   public void resumeLearners() {
-    Map.copyOf(learnerGenerationsByNode).forEach(this::launchLearner);
+    Map.copyOf(learnerGenerationsByNode)
+        .forEach(
+            (node, generation) -> launchLearner(node, generation, INITIAL_STALL_TIMEOUT_NANOS));
   }
 
   /** Begins to plan repairs, and to offer this host for them. Called once its nodes run. */
@@ -138,10 +157,27 @@ public final class RepairCoordinator {
   }
 
   /**
+   * Adopts the {@code generations}, by replica index, that a replica on this host has read from the
+   * log of {@code shard}. The host of a new one may be lost before it can report its admission.
+   */
+  public void adoptCommittedGenerations(int shard, List<Integer> generations) {
+    ReplicaLocations committed = locations;
+    for (int replica = 0; replica < generations.size(); replica++) {
+      if (ReplicaLocations.isRebuiltOnKnownHost(generations.get(replica), settings.countHosts())) {
+        committed =
+            committed.withGeneration(
+                topology.getStoreIndex(shard, replica), generations.get(replica));
+      }
+    }
+    adoptLocations(committed);
+  }
+
+  /**
    * Moves every replica off {@code host} and builds none there, or with {@code isRetired} false,
    * ends that.
    *
-   * @throws IllegalArgumentException if no host has room for one of its replicas
+   * @throws IllegalArgumentException if one of its shards has no room for all replicas of retired
+   *     hosts
    */
   public void setRetired(int host, boolean isRetired) {
     Validate.isTrue(
@@ -150,7 +186,7 @@ public final class RepairCoordinator {
     ReplicaLocations changed = locations.withRetirement(host, isRetired);
     RepairPlanner planner = new RepairPlanner(settings, changed);
     for (int node : isRetired ? listReplicas(host) : List.<Integer>of()) {
-      if (planner.planRebuild(node, listHostsWithRoom()).isEmpty()) {
+      if (!planner.hasRoomForEvacuation(topology.getShard(node), listHostsWithRoom())) {
         throw new IllegalArgumentException(describeLackOfRoom(node) + "; nothing was changed");
       }
     }
@@ -192,10 +228,7 @@ public final class RepairCoordinator {
   private void planRepairs(Duration delay) {
     loop.schedule(POLL_INTERVAL_NANOS, () -> planRepairs(delay));
     publishReport();
-    for (MemberSilence silence : ownReport.silences()) {
-      adoptCommittedGeneration(silence);
-      retireDirectories(silence);
-    }
+    ownReport.silences().forEach(this::retireDirectories);
     RepairPlanner planner = new RepairPlanner(settings, locations);
     Map<Integer, MemberSilence> silencesByShard = new TreeMap<>();
     Set<Integer> learnerNodes = new TreeSet<>();
@@ -247,13 +280,26 @@ public final class RepairCoordinator {
       if (silence.generation() < locations.getGeneration(silence.node())) {
         return;
       }
-      move = planner.planRebuild(silence.node(), hosts);
-      isDue = silence.durationNanos() >= delayNanos;
+      // The learner of another member gives way if it has the only room: it needs the silent one.
+      List<Integer> preemptibleHosts =
+          listHostsWithRoom().stream()
+              .filter(host -> !getLearners(host).contains(silence.node()))
+              .toList();
+      move =
+          planner
+              .planRebuild(silence.node(), hosts)
+              .or(() -> planner.planRebuild(silence.node(), preemptibleHosts));
+      isDue =
+          silence.durationNanos() >= delayNanos
+              || locations.isRetired(settings.getHost(silence.node(), locations));
       if (isDue && move.isEmpty()) {
         unplacedNodes.add(silence.node());
       }
     } else {
       move = planner.planEvacuation(shard, hosts);
+      if (move.isEmpty()) {
+        unplacedNodes.addAll(planner.listRetiredNodes(shard));
+      }
       // A zone that comes and goes gets no replica until it has stayed for the delay.
       isDue =
           move.isPresent()
@@ -266,30 +312,24 @@ public final class RepairCoordinator {
     }
   }
 
-  /** The host of a new generation may be lost before it can report its admission. */
-  private void adoptCommittedGeneration(MemberSilence silence) {
-    if (silence.generation() > locations.getGeneration(silence.node())
-        && ReplicaLocations.isRebuiltOnKnownHost(silence.generation(), settings.countHosts())) {
-      adoptLocations(locations.withGeneration(silence.node(), silence.generation()));
-    }
-  }
-
   /**
    * Sets aside the directories of a shard's moved replicas once its leader hears from every member.
    * Until a successor has caught up, such a directory may be the only one with some bookings.
    */
   private void retireDirectories(MemberSilence silence) {
     int shard = topology.getShard(silence.node());
-    for (int node : List.copyOf(unretiredNodes)) {
+    for (int node : List.copyOf(unretiredSinceNanos.keySet())) {
       int generation = locations.getGeneration(node);
       if (topology.getShard(node) == shard
           && isHealthy(silence)
+          && loop.nanoTime() - requireNonNull(unretiredSinceNanos.get(node))
+              >= RETIREMENT_DELAY_NANOS
           && !learnerGenerationsByNode.containsKey(node)
           && samples
               .findRecentSample(node)
               .filter(sample -> sample.getValue(Metric.STORE_RECOVERING) != 0)
               .isEmpty()) {
-        unretiredNodes.remove(node);
+        unretiredSinceNanos.remove(node);
         cluster.retireDirectory(node, generation);
       }
     }
@@ -307,48 +347,106 @@ public final class RepairCoordinator {
     int generation =
         ReplicaLocations.createNextGeneration(
             locations.getGeneration(node), minGeneration, settings.localHost());
+    if (settings.countHosts() > 1) {
+      List.copyOf(learnerGenerationsByNode.keySet()).stream()
+          .filter(other -> topology.getShard(other) == topology.getShard(node))
+          .forEach(this::cancelLearner);
+    }
     learnerGenerationsByNode.put(node, generation);
-    launchLearner(node, generation);
+    launchLearner(node, generation, INITIAL_STALL_TIMEOUT_NANOS);
   }
 
-  /** The generation is saved first: once the shard has admitted it, it must outlast a crash. */
-  private void launchLearner(int node, int generation) {
-    if (!hasLearner(node, generation)) {
-      return;
-    }
-    Runnable onFailure =
-        () -> {
-          if (hasLearner(node, generation)) {
-            failingLearners.add(node);
-            loop.schedule(LEARNER_RESTART_DELAY_NANOS, () -> launchLearner(node, generation));
-          }
-        };
+  /**
+   * The generation is saved first: once the shard has admitted it, it must outlast a crash.
+   *
+   * @param stallTimeoutNanos doubles with each stall, since loading a large directory looks like
+   *     one
+   */
+  private void launchLearner(int node, int generation, long stallTimeoutNanos) {
+    LearnerProgress progress = new LearnerProgress(loop.nanoTime());
+    progressByNode.put(node, progress);
     publishReport();
     cluster.saveRepairs(
         ownReport,
         isSaved -> {
+          if (!progress.equals(progressByNode.get(node))) {
+            return;
+          }
           if (!isSaved) {
-            onFailure.run();
-          } else if (hasLearner(node, generation)) {
-            cluster.startLearner(
-                node,
-                generation,
-                sample -> handleLearnerSample(node, generation, sample),
-                onFailure);
+            failLearner(node, progress, stallTimeoutNanos);
+            return;
+          }
+          cluster.startLearner(
+              node,
+              generation,
+              sample -> {
+                if (progress.equals(progressByNode.get(node))) {
+                  progress.recordSample(sample, loop.nanoTime());
+                  handleLearnerSample(node, generation, sample);
+                }
+              },
+              () -> failLearner(node, progress, stallTimeoutNanos));
+        });
+    watchLearner(node, progress, stallTimeoutNanos);
+  }
+
+  /** Only the time in which its shard could admit a learner counts toward its stall. */
+  private void watchLearner(int node, LearnerProgress progress, long stallTimeoutNanos) {
+    if (!progress.equals(progressByNode.get(node))) {
+      return;
+    }
+    if (findSilence(node)
+        .filter(silence -> isHealthy(silence) || silence.node() == node)
+        .isEmpty()) {
+      progress.restartTimeout(loop.nanoTime());
+    }
+    if (progress.getStallNanos(loop.nanoTime()) >= stallTimeoutNanos) {
+      cluster.stopLearner(node);
+      failLearner(node, progress, Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS));
+    } else {
+      loop.schedule(POLL_INTERVAL_NANOS, () -> watchLearner(node, progress, stallTimeoutNanos));
+    }
+  }
+
+  /**
+   * Lets another host overtake the learner, and starts it again later. A shard that by then hears
+   * from all its members has not admitted it, so it is dropped, and planned anew if it is needed.
+   */
+  private void failLearner(int node, LearnerProgress progress, long stallTimeoutNanos) {
+    if (!progressByNode.remove(node, progress)) {
+      return;
+    }
+    int generation = requireNonNull(learnerGenerationsByNode.get(node));
+    failingLearners.add(node);
+    loop.schedule(
+        LEARNER_RESTART_DELAY_NANOS,
+        () -> {
+          if (!hasLearner(node, generation) || progressByNode.containsKey(node)) {
+            return;
+          }
+          if (findSilence(node).filter(RepairCoordinator::isHealthy).isPresent()) {
+            cancelLearner(node);
+            saveRepairs();
+          } else {
+            launchLearner(node, generation, stallTimeoutNanos);
           }
         });
   }
 
-  private void handleLearnerSample(int node, int generation, Sample sample) {
-    if (!hasLearner(node, generation)) {
-      return;
+  private void cancelLearner(int node) {
+    cluster.stopLearner(node);
+    removeLearner(node);
+    if (settings.getHost(node, locations) != settings.localHost()) {
+      unretiredSinceNanos.put(node, loop.nanoTime());
     }
+  }
+
+  private void handleLearnerSample(int node, int generation, Sample sample) {
     long phaseCode = sample.getValue(Metric.STORE_PHASE);
     if (phaseCode == ReplicaPhase.MEMBER.getCode()) {
       adoptLocations(locations.withGeneration(node, generation));
     } else if (phaseCode == ReplicaPhase.RETIRED.getCode()) {
-      cluster.stopLearner(node);
-      removeLearner(node);
+      cancelLearner(node);
       saveRepairs();
     } else if (sample.getValue(Metric.STORE_DIRECTORY_CONFLICT) != 0) {
       failingLearners.add(node);
@@ -376,9 +474,9 @@ public final class RepairCoordinator {
         removeLearner(node);
       }
       if (ReplicaLocations.getHost(generation) == settings.localHost()) {
-        unretiredNodes.remove(node);
+        unretiredSinceNanos.remove(node);
       } else {
-        unretiredNodes.add(node);
+        unretiredSinceNanos.put(node, loop.nanoTime());
       }
       cluster.moveReplica(node, generation);
       listeners.forEach(listener -> listener.onReplicaMoved(node, generation));
@@ -387,12 +485,19 @@ public final class RepairCoordinator {
   }
 
   private boolean hasLearnerOfShard(int host, int shard) {
-    return requireNonNull(reportsByHost.get(host))
-        .report()
-        .learnerGenerationsByNode()
-        .keySet()
-        .stream()
-        .anyMatch(node -> topology.getShard(node) == shard);
+    return getLearners(host).stream().anyMatch(node -> topology.getShard(node) == shard);
+  }
+
+  private Set<Integer> getLearners(int host) {
+    return requireNonNull(reportsByHost.get(host)).report().learnerGenerationsByNode().keySet();
+  }
+
+  /** Returns the longest silence that a leader of the shard of {@code node} has lately reported. */
+  private Optional<MemberSilence> findSilence(int node) {
+    return listRecentReports().values().stream()
+        .flatMap(report -> report.silences().stream())
+        .filter(silence -> topology.getShard(silence.node()) == topology.getShard(node))
+        .findFirst();
   }
 
   private boolean hasLearner(int node, int generation) {
@@ -401,13 +506,27 @@ public final class RepairCoordinator {
 
   private void removeLearner(int node) {
     learnerGenerationsByNode.remove(node);
+    progressByNode.remove(node);
     failingLearners.remove(node);
   }
 
-  /** After a failure, the next start has the previous state, and catches up from there. */
+  /** It tries until a write succeeds. Meanwhile a start has the previous state, and catches up. */
   private void saveRepairs() {
     publishReport();
-    cluster.saveRepairs(ownReport, isSaved -> {});
+    int saveNumber = ++saveCount;
+    cluster.saveRepairs(
+        ownReport,
+        isSaved -> {
+          if (!isSaved) {
+            loop.schedule(
+                SAVE_RETRY_DELAY_NANOS,
+                () -> {
+                  if (saveNumber == saveCount) {
+                    saveRepairs();
+                  }
+                });
+          }
+        });
   }
 
   private void publishReport() {

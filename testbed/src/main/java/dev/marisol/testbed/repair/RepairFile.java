@@ -1,5 +1,7 @@
 package dev.marisol.testbed.repair;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.run.JsonFiles;
@@ -17,6 +19,8 @@ import org.apache.commons.lang3.Validate;
  * replicas, since their node indexes change with the other tiers' node counts.
  *
  * @param originalReplicas those that this host had before any repair
+ * @param addedHosts the entries of {@code --added-hosts}, which the other values may refer to.
+ *     Format version 1 lacks them
  * @param generations of the replicas that repairs have built, on any host
  * @param learnerGenerations of this host's learners
  * @param retirementCounts by host. See {@link ReplicaLocations}
@@ -25,15 +29,17 @@ public record RepairFile(
     int formatVersion,
     int hostIndex,
     List<String> originalReplicas,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> addedHosts,
     Map<String, Integer> generations,
     Map<String, Integer> learnerGenerations,
     Map<Integer, Integer> retirementCounts) {
   public static final String FILE_NAME = "repairs.json";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public RepairFile {
     originalReplicas = List.copyOf(originalReplicas);
+    addedHosts = List.copyOf(addedHosts);
     generations = new TreeMap<>(Map.copyOf(generations));
     learnerGenerations = new TreeMap<>(Map.copyOf(learnerGenerations));
     retirementCounts = new TreeMap<>(Map.copyOf(retirementCounts));
@@ -63,8 +69,19 @@ public record RepairFile(
     }
   }
 
+  /**
+   * Returns the added hosts of the file in {@code directory}, or none if it is missing or damaged.
+   */
+  public static List<String> readAddedHosts(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    return Files.isRegularFile(file)
+        ? JsonFiles.findValue(file, RepairFile.class).map(RepairFile::addedHosts).orElse(List.of())
+        : List.of();
+  }
+
   /** Replaces the file in {@code directory} atomically. */
-  public static void writeState(Path directory, RepairSettings settings, RepairReport state)
+  public static void writeState(
+      Path directory, RepairSettings settings, List<String> addedHosts, RepairReport state)
       throws IOException {
     Topology topology = settings.topology();
     JsonFiles.replaceFile(
@@ -73,6 +90,7 @@ public record RepairFile(
             FORMAT_VERSION,
             settings.localHost(),
             listOriginalReplicas(settings),
+            addedHosts,
             toNames(topology, state.locations().generationsByNode()),
             toNames(topology, state.learnerGenerationsByNode()),
             state.locations().retirementCountsByHost()));
@@ -80,8 +98,8 @@ public record RepairFile(
 
   private RepairReport toState(RepairSettings settings) {
     Validate.isTrue(
-        formatVersion == FORMAT_VERSION,
-        "format_version must be %d, got %d",
+        formatVersion >= 1 && formatVersion <= FORMAT_VERSION,
+        "format_version must be in [1, %d], got %d",
         FORMAT_VERSION,
         formatVersion);
     Validate.isTrue(

@@ -40,13 +40,8 @@ final class RepairPlanner {
 
   /** Returns the best of {@code hosts} for {@code node}, unless none has room. */
   Optional<Move> planRebuild(int node, Collection<Integer> hosts) {
-    List<Integer> shardNodes = listNodes(topology.getShard(node));
     return hosts.stream()
-        .filter(host -> !locations.isRetired(host))
-        .filter(
-            host ->
-                settings.countHosts() == 1
-                    || shardNodes.stream().noneMatch(other -> getHost(other) == host))
+        .filter(host -> hasRoom(host, topology.getShard(node)))
         .min(
             Comparator.<Integer>comparingInt(host -> countZonePeers(node, host))
                 .thenComparingInt(host -> replicaCounts[host])
@@ -56,10 +51,20 @@ final class RepairPlanner {
 
   /** Returns a move of a replica of {@code shard} from a retired host to one of {@code hosts}. */
   Optional<Move> planEvacuation(int shard, Collection<Integer> hosts) {
-    return listNodes(shard).stream()
-        .filter(node -> locations.isRetired(getHost(node)))
+    return listRetiredNodes(shard).stream()
         .flatMap(node -> planRebuild(node, hosts).stream())
         .findFirst();
+  }
+
+  /** Returns whether {@code hosts} can take every replica of {@code shard} on a retired host. */
+  boolean hasRoomForEvacuation(int shard, Collection<Integer> hosts) {
+    return hosts.stream().filter(host -> hasRoom(host, shard)).count()
+        >= listRetiredNodes(shard).size();
+  }
+
+  /** Returns the replicas of {@code shard} on retired hosts. */
+  List<Integer> listRetiredNodes(int shard) {
+    return listNodes(shard).stream().filter(node -> locations.isRetired(getHost(node))).toList();
   }
 
   /**
@@ -73,6 +78,12 @@ final class RepairPlanner {
         .max(
             Comparator.comparingInt(this::computeGain)
                 .thenComparingInt(move -> locations.getGeneration(move.node())));
+  }
+
+  private boolean hasRoom(int host, int shard) {
+    return !locations.isRetired(host)
+        && (settings.countHosts() == 1
+            || listNodes(shard).stream().noneMatch(node -> getHost(node) == host));
   }
 
   private int computeGain(Move move) {

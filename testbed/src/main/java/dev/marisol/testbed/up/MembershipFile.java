@@ -1,6 +1,7 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.repair.RepairFile;
 import dev.marisol.testbed.up.HostMessage.TierRanges;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,10 +46,18 @@ record MembershipFile(int formatVersion, List<String> addedHosts, List<Resize> r
             .toList());
   }
 
-  /** Returns an empty membership if {@code directory} has no such file. */
+  /**
+   * Returns an empty membership if {@code directory} has no such file. {@code repairs.json} may
+   * know of further hosts, since a copy or a failed write can separate the two files.
+   */
   static MembershipFile readFile(Path directory) throws IOException {
-    return ClusterData.readOwnFile(directory.resolve(FILE_NAME), MembershipFile.class)
-        .orElse(new MembershipFile(FORMAT_VERSION, List.of(), List.of()));
+    MembershipFile saved =
+        ClusterData.readOwnFile(directory.resolve(FILE_NAME), MembershipFile.class)
+            .orElse(new MembershipFile(FORMAT_VERSION, List.of(), List.of()));
+    List<String> repairHosts = RepairFile.readAddedHosts(directory);
+    return repairHosts.size() > saved.addedHosts.size()
+        ? new MembershipFile(FORMAT_VERSION, repairHosts, saved.resizes)
+        : saved;
   }
 
   /** Leaves out the tiers whose count in {@code topology} the user has changed since. */

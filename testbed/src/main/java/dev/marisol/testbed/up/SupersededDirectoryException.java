@@ -39,7 +39,8 @@ final class SupersededDirectoryException extends RuntimeException {
     JsonFiles.replaceFile(
         directory.resolve(MembershipFile.FILE_NAME),
         MembershipFile.create(report.addedHosts(), topology, report.tiers()));
-    RepairFile.writeState(directory, listedHosts.createRepairSettings(topology, null), repairs);
+    RepairFile.writeState(
+        directory, listedHosts.createRepairSettings(topology, null), report.addedHosts(), repairs);
     ClusterData data = new ClusterData(directory);
     data.saveRestores(data.getMarks().adoptRestores(report.marks()));
   }

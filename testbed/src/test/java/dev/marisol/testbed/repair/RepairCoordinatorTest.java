@@ -23,7 +23,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,8 @@ class RepairCoordinatorTest {
   private static final Duration DELAY = Duration.ofSeconds(10);
   private static final List<String> SIX_HOSTS =
       List.of("a@east", "b@west", "c@north", "d@east", "e@west", "f@north");
+
+  private static final List<String> FOUR_HOSTS = List.of("a", "b", "c", "d");
 
   private final SimulatedWorld world = new SimulatedWorld(1, 0);
   private final List<Host> hosts = new ArrayList<>();
@@ -144,6 +148,83 @@ class RepairCoordinatorTest {
     assertHostsAgree();
   }
 
+  /** The only free host has a learner whose admission needs the lost replica. */
+  @Test
+  void rebuildsSilentReplicaOnTheHostOfABlockedLearner() {
+    startHosts(FOUR_HOSTS);
+    hosts.get(3).coordinator.setRetired(0, true);
+    world.runFor(MILLISECONDS.toNanos(500));
+    hosts.get(1).isUp = false;
+
+    runForSeconds(15);
+
+    assertThat(listNodes(0).map(this::getHost)).containsExactly(0, 3, 2);
+    assertThat(hosts.get(3).coordinator.describeRepairs())
+        .anyMatch(line -> line.startsWith("store-0-0 cannot be rebuilt: no host has room"));
+    assertHostsAgree();
+  }
+
+  @Test
+  void anotherHostOvertakesLearnerThatHangs() {
+    startHosts(SIX_HOSTS);
+    hosts.get(3).areLearnersPaused = true;
+    hosts.get(0).isUp = false;
+
+    runForSeconds(30);
+
+    assertThat(listNodes().map(this::getHost)).doesNotContain(0);
+  }
+
+  @Test
+  void refusesSecondRetirementWhileTheFirstNeedsTheOnlyRoom() {
+    startHosts(FOUR_HOSTS);
+    hosts.get(3).coordinator.setRetired(0, true);
+
+    assertThatThrownBy(() -> hosts.get(3).coordinator.setRetired(1, true))
+        .hasMessageContaining("no host has room");
+  }
+
+  @Test
+  void rebuildsSilentReplicasOfRetiredHostAtOnce() {
+    startHosts(SIX_HOSTS);
+    hosts.get(0).isUp = false;
+    hosts.get(1).coordinator.setRetired(0, true);
+
+    runForSeconds(5);
+
+    assertThat(listNodes().map(this::getHost)).doesNotContain(0);
+  }
+
+  @Test
+  void retiresDirectoryOnlyOnceItsSuccessorAnswersTheLeader() {
+    startHosts(SIX_HOSTS);
+    int node = listNodes().filter(other -> getHost(other) == 0).findFirst().orElseThrow();
+    hosts.get(3).isUp = false;
+    hosts.get(0).retiredNodes.clear();
+    committed = committed.withGeneration(node, 256 + 3);
+
+    hosts.get(0).coordinator.receiveReport(1, RepairReport.NONE.withLocations(committed));
+    runForSeconds(5);
+    assertThat(hosts.get(0).retiredNodes).doesNotContain(node);
+
+    hosts.get(3).isUp = true;
+    runForSeconds(1);
+    assertThat(hosts.get(0).retiredNodes).contains(node);
+  }
+
+  /** The learner's host is replaced by an empty one before it reports the admission. */
+  @Test
+  void hostsTakeLocationFromTheLogOfTheShard() {
+    startHosts(SIX_HOSTS);
+    committed = committed.withGeneration(0, 256 + 3);
+
+    hosts.get(getHost(1)).coordinator.adoptCommittedGenerations(0, List.of(256 + 3));
+    runForSeconds(1);
+
+    assertThat(learnerCount).isZero();
+    assertHostsAgree();
+  }
+
   /** No leader reports a silence, so only the saved learner can complete the change. */
   @Test
   void restartedHostResumesLearnerThatItsShardHasAdmitted() {
@@ -187,6 +268,7 @@ class RepairCoordinatorTest {
     RepairFile.writeState(
         directory,
         RepairSettings.createLocal(TOPOLOGY, null),
+        List.of(),
         new RepairReport(
             new ReplicaLocations(Map.of(4, 512), Map.of(0, 2)), true, Map.of(5, 256), List.of()));
     RepairSettings larger = RepairSettings.createLocal(new Topology(2, 2, 2, SHARD_COUNT, 3), null);
@@ -204,7 +286,7 @@ class RepairCoordinatorTest {
   @CsvSource({
     "\\{, [, damaged",
     "learner_generations, learners, damaged",
-    "version\" : 1, version\" : 2, format_version must be 1",
+    "version\" : 2, version\" : 3, format_version must be in",
     "index\" : 0, index\" : 1, it is of host 1",
     "store-1-1\" :, store-9-1\" :, no replicas [store-9-1]",
     "512, 513, host must be in"
@@ -216,6 +298,7 @@ class RepairCoordinatorTest {
     RepairFile.writeState(
         directory,
         settings,
+        List.of(),
         new RepairReport(
             new ReplicaLocations(Map.of(4, 512), Map.of()), true, Map.of(), List.of()));
     Path file = directory.resolve(RepairFile.FILE_NAME);
@@ -325,9 +408,11 @@ class RepairCoordinatorTest {
     final RepairCoordinator coordinator;
     final Map<Integer, Learner> learners = new HashMap<>();
     final Map<Integer, Integer> addresses = new HashMap<>();
+    final Set<Integer> retiredNodes = new TreeSet<>();
     RepairReport saved;
     boolean isUp = true;
     boolean isDiskFull;
+    boolean areLearnersPaused;
 
     Host(RepairSettings settings, RepairReport saved) {
       this.settings = settings;
@@ -336,6 +421,9 @@ class RepairCoordinatorTest {
     }
 
     void advanceLearner(Learner learner) {
+      if (areLearnersPaused) {
+        return;
+      }
       int node = learner.node();
       if (!isDiskFull
           && world.nanoTime() - learner.startNanos() > SECONDS.toNanos(1)
@@ -382,6 +470,11 @@ class RepairCoordinatorTest {
       learners
           .values()
           .removeIf(learner -> learner.node() == node && learner.generation() == generation);
+    }
+
+    @Override
+    public void retireDirectory(int node, int generation) {
+      retiredNodes.add(node);
     }
 
     @Override

@@ -246,11 +246,13 @@ class LiveCommandsIT {
   @ParameterizedTest
   @ValueSource(strings = {"store-0-1", "store-0-1/raft.log"})
   void refusesToEmptyDiskWhileIdleReplicaLacksItsFiles(String removedPath) throws Exception {
+    delayRewrites("store-0-1");
     PathUtils.delete(getHost(1).directory().resolve("data").resolve(removedPath));
     try {
       assertThat(first.injectFault(2, "restart store-0-2 --duration=1ms --disk=empty"))
           .contains("only copy", "store-0-1");
     } finally {
+      first.waitForStatus("active faults: none");
       first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
     }
   }
@@ -262,6 +264,7 @@ class LiveCommandsIT {
       throws Exception {
     String name = "store-0-" + replica;
     Path file = getHost(replica).directory().resolve("data").resolve(name).resolve(fileName);
+    delayRewrites(name);
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.wrap(new byte[] {-1, -1}), channel.size() - 8);
     }
@@ -269,6 +272,7 @@ class LiveCommandsIT {
     try {
       assertThat(first.injectFault(2, erasure)).contains("only copy", "damaged files: " + name);
     } finally {
+      first.waitForStatus("active faults: none");
       first.injectFault(0, "restart " + name + " --duration=1ms --wait");
     }
     first.waitUntilHealthy();
@@ -355,6 +359,11 @@ class LiveCommandsIT {
   void refusesControlsThatNodesWouldReject() {
     assertThat(first.runCommand(2, "controls", "netflix")).contains("netflix.min_queue_ms");
     assertThat(first.getStatus()).contains("controls: on").doesNotContain("died");
+  }
+
+  /** A replica rewrites a damaged file at once. A rewrite that begins in the next 3 s now hangs. */
+  private void delayRewrites(String replicaName) {
+    first.injectFault(0, "slow_disk %s --latency=60s --duration=3s".formatted(replicaName));
   }
 
   private static LiveChain getHost(int hostIndex) {

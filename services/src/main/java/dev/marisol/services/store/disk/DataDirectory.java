@@ -7,6 +7,8 @@ import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ public final class DataDirectory {
   private final BookingLedger ledger;
   private final RaftLogFile log;
   private final HistoryReader historyReader;
+  private final Set<String> damagedFiles = ConcurrentHashMap.newKeySet();
 
   /**
    * The last index of a snapshot that was discarded because the ledger lacks its bookings, or 0.
@@ -173,6 +176,34 @@ public final class DataDirectory {
    */
   public void flushBookings() {
     ledgerFile.flushBookings();
+  }
+
+  /**
+   * Makes the next {@link #repairFiles} rewrite the log, and the ledger if {@code opener} shows
+   * damage in it. Thread-safe.
+   */
+  public void reportDamage(FileOpener opener) throws IOException {
+    damagedFiles.add(RaftLogFile.NAME);
+    if (!ledgerFile.hasSyncedRecords(opener)) {
+      damagedFiles.add(LEDGER_NAME);
+    }
+  }
+
+  /**
+   * Rewrites from memory a file that was deleted, resized or reported as damaged, or whose flush
+   * has failed. Without one, it reads only their attributes. {@link #rewriteFiles} must have come
+   * first.
+   */
+  public void repairFiles() throws IOException {
+    if (damagedFiles.remove(RaftLogFile.NAME) || storage.isChanged(RaftLogFile.NAME)) {
+      LOGGER.warn("rewriting {} from memory", RaftLogFile.NAME);
+      log.compact();
+    }
+    if (damagedFiles.remove(LEDGER_NAME) || storage.isChanged(LEDGER_NAME)) {
+      ledgerFile.repairFile();
+    } else if (ledgerFile.hasFailedFlush()) {
+      ledgerFile.saveBookings();
+    }
   }
 
   /**

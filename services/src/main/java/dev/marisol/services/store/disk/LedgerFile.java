@@ -39,7 +39,7 @@ final class LedgerFile {
   /** Whether the file may have a separator, so that each batch of saved bookings needs one. */
   private boolean hasSeparator;
 
-  /** The failure of a flush, which the next save reports. Only a rewrite repairs the file. */
+  /** The failure of a flush. Only a rewrite repairs the file. */
   private @Nullable IOException flushFailure;
 
   LedgerFile(RecordFile file, BookingLedger ledger) {
@@ -140,16 +140,29 @@ final class LedgerFile {
   /** Makes the whole ledger durable. After a failure, {@link #rewriteTail} must come next. */
   void saveBookings() throws IOException {
     try {
-      if (flushFailure != null) {
+      if (flushFailure == null) {
+        appendUnsavedBookings();
+      } else if (flushFailure instanceof FileChangedException) {
         throw flushFailure;
+      } else {
+        rewriteTail();
       }
-      appendUnsavedBookings();
     } catch (FileChangedException change) {
-      limitSavedPrefixToFile();
-      LOGGER.warn(
-          "{}; rewriting {} bookings from memory", change.getMessage(), countUnsavedBookings());
-      rewriteTail();
+      LOGGER.warn("{}", change.getMessage());
+      repairFile();
     }
+  }
+
+  /** Returns whether a flush has failed, which the next {@link #saveBookings} repairs. */
+  boolean hasFailedFlush() {
+    return flushFailure != null;
+  }
+
+  /** Reads the file, and writes it again from the first booking that it lacks. */
+  void repairFile() throws IOException {
+    limitSavedPrefixToFile();
+    LOGGER.warn("rewriting {} bookings of bookings.log from memory", countUnsavedBookings());
+    rewriteTail();
   }
 
   /**

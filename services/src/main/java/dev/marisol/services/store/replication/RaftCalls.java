@@ -48,7 +48,9 @@ final class RaftCalls {
   void sendRequest(Member member, ReplicationMessage request, ResponseHandler handler) {
     int term = node.state().term();
     long epoch = restarts.getEpoch();
-    context.silences().recordRequest(member, context.loop().nanoTime());
+    if (!(request instanceof ReplicationMessage.RequestVote)) {
+      context.silences().recordRequest(member, context.loop().nanoTime());
+    }
     members.sendRequest(
         member,
         request,

@@ -35,6 +35,7 @@ final class RaftStoreAdapter implements RaftStore {
   private static final int MAX_SLOW_DISK_IDLE_TICKS = 40;
 
   private static final int LEDGER_SAVES_PER_SNAPSHOT = 16;
+  private static final int FILE_CHECK_INTERVAL_TICKS = 4;
 
   private final DataDirectory directory;
   private final RaftLogFile log;
@@ -44,6 +45,7 @@ final class RaftStoreAdapter implements RaftStore {
   private volatile long expectedSyncEndNanos;
   private volatile long lastSyncNanos;
   private volatile long previousSyncNanos;
+  private long tickCount;
   private int idleTicks;
   private boolean isSyncTimeRenewed;
 
@@ -86,11 +88,14 @@ final class RaftStoreAdapter implements RaftStore {
   }
 
   /**
-   * Syncs the commit index of an idle log, which otherwise is written with the next entries. Saves
-   * the ledger in steps, since a whole snapshot's bookings at once would stall a replica that is
-   * short of CPU for longer than an election timeout.
+   * Repairs changed files. Syncs the commit index of an idle log, which otherwise is written with
+   * the next entries. Saves the ledger in steps, since a whole snapshot's bookings at once would
+   * stall a replica that is short of CPU for longer than an election timeout.
    */
   void onTick(int snapshotInterval) throws IOException {
+    if (++tickCount % FILE_CHECK_INTERVAL_TICKS == 0) {
+      directory.repairFiles();
+    }
     boolean isSlow = lastSyncNanos >= ReplicaTiming.TICK_NANOS;
     boolean isLedgerDue =
         !isSlow && directory.countUnsavedBookings() > snapshotInterval / LEDGER_SAVES_PER_SNAPSHOT;

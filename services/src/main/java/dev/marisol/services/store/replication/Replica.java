@@ -63,6 +63,8 @@ public final class Replica {
   private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
   private volatile Consumer<DataDirectory> ledgerListener = unused -> {};
+  private volatile @Nullable Consumer<Generations> generationListener;
+  private Generations publishedGenerations = Generations.ORIGINAL;
 
   /**
    * Loads the data directory.
@@ -125,6 +127,14 @@ public final class Replica {
    */
   public void setLedgerListener(Consumer<DataDirectory> listener) {
     ledgerListener = listener;
+  }
+
+  /**
+   * Sets what receives the committed generations on the replication loop, whenever they have risen
+   * while this replica is caught up. Thread-safe.
+   */
+  public void setGenerationListener(Consumer<Generations> listener) {
+    generationListener = listener;
   }
 
   /** Returns the index of this replica in its shard. Thread-safe. */
@@ -427,6 +437,7 @@ public final class Replica {
             () -> {
               if (session != null && session.isRecovered()) {
                 ledgerListener.accept(directory);
+                publishGenerations();
               }
             },
             () -> {
@@ -434,6 +445,15 @@ public final class Replica {
               reloadDirectory();
             });
     session.start();
+  }
+
+  private void publishGenerations() {
+    Generations committed = context.members().getMembership().getGenerations();
+    Consumer<Generations> listener = generationListener;
+    if (listener != null && committed.isAheadOf(publishedGenerations)) {
+      publishedGenerations = committed;
+      listener.accept(committed);
+    }
   }
 
   /** Answers probes from the disk at once, but waits before the next attempt to write to it. */

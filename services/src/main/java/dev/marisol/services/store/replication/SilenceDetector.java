@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.services.store.disk.Generations;
@@ -12,17 +13,25 @@ import java.util.Map;
  * Measures how long each other member has left this replica's Raft requests unanswered. A member is
  * silent whether its process has ended, its host is cut off, or it cannot pass its start-up gate.
  *
- * <p>A silence outlasts this replica's terms, so that changes of leader do not postpone a repair.
- * Only a leader that has had a quorum for a second reports one: by then it has asked every member
- * again, and it is not the one that is cut off.
+ * <p>Only a leader's request begins a silence. It outlasts this replica's terms, so that changes of
+ * leader do not postpone a repair; meanwhile the replica probes the member to find its end. Only a
+ * leader that has had a quorum for a second reports one: by then it has asked every member again,
+ * and it is not the one that is cut off.
  */
 final class SilenceDetector {
   private static final long MIN_SERVING_NANOS = SECONDS.toNanos(1);
+
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** The rest of a longer time between two ticks is a pause of this replica, and no silence. */
+  private static final long MAX_TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   private final List<Member> members;
   private final Map<Member, Long> silentSinceNanos = new HashMap<>();
   private Generations generations = Generations.ORIGINAL;
   private long servingNanos;
+  private long lastTickNanos;
+  private long lastProbeNanos;
   private volatile Silence longestSilence = Silence.NONE;
 
   /** {@code members} are the other members of the shard. */
@@ -40,11 +49,35 @@ final class SilenceDetector {
     silentSinceNanos.remove(member);
   }
 
+  /** A leader waits for a response, since a member may answer probes and refuse its requests. */
+  void recordRecoveredProbeReply(Member member) {
+    if (servingNanos == 0) {
+      recordResponse(member);
+    }
+  }
+
+  /** Returns the silent members that are due for a probe, since this replica no longer leads. */
+  List<Member> takeMembersToProbe(long nowNanos) {
+    if (servingNanos > 0 || silentSinceNanos.isEmpty()) {
+      lastProbeNanos = nowNanos;
+    }
+    if (nowNanos - lastProbeNanos < PROBE_INTERVAL_NANOS) {
+      return List.of();
+    }
+    lastProbeNanos = nowNanos;
+    return members.stream().filter(silentSinceNanos::containsKey).toList();
+  }
+
   /**
    * Ends the silence of each member that {@code committed} gives another machine. Counts ticks and
    * not the clock, so that a pause of this replica is no time of serving.
    */
   void onTick(boolean isServing, Generations committed, long nowNanos) {
+    long pauseNanos = nowNanos - lastTickNanos - MAX_TICK_INTERVAL_NANOS;
+    if (pauseNanos > 0) {
+      silentSinceNanos.replaceAll((member, nanos) -> Math.min(nowNanos, nanos + pauseNanos));
+    }
+    lastTickNanos = nowNanos;
     if (committed.isAheadOf(generations)) {
       silentSinceNanos
           .keySet()

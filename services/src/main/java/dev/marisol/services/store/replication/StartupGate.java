@@ -149,6 +149,7 @@ final class StartupGate {
   void probeUnverifiedMembers() {
     Set<Member> members = new LinkedHashSet<>(context.members().listUnverified());
     members.addAll(exclusion.listMembersToProbe());
+    members.addAll(context.silences().takeMembersToProbe(context.loop().nanoTime()));
     if (!membership.listUnconfirmedOpenings().isEmpty()) {
       members.addAll(context.members().getOthers());
     }
@@ -316,6 +317,9 @@ final class StartupGate {
       return;
     }
     latestReplies.put(member, received);
+    if (reply.recovered()) {
+      context.silences().recordRecoveredProbeReply(member);
+    }
     exclusion.recordReply(member, reply, round, nextRound);
     if (isNew) {
       firstStableRound = nextRound;

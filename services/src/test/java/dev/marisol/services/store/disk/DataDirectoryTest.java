@@ -304,6 +304,39 @@ class DataDirectoryTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "bookings.log, delete", "bookings.log, truncate", "bookings.log, overwrite",
+    "raft.log, delete", "raft.log, truncate", "raft.log, overwrite"
+  })
+  void repairsDamagedFileWithoutAFurtherWrite(String name, String damage, @TempDir Path path)
+      throws IOException {
+    try (FileStorage storage = FileStorage.open(path)) {
+      DataDirectory directory = DataDirectory.load(storage, UNREPLICATED);
+      directory.rewriteFiles(2, LogPosition.EMPTY);
+      for (int index = 1; index <= LAST_INDEX; index++) {
+        directory.getLedger().bookSeat(index, createRequest(index));
+      }
+      directory.saveSnapshot(new LogPosition(2, LAST_INDEX), List.of(new TermStart(2, 1, 5)));
+      byte[] bytes = storage.readFile(name);
+      switch (damage) {
+        case "delete" -> Files.delete(path.resolve(name));
+        case "truncate" -> Files.write(path.resolve(name), new byte[0]);
+        default -> {
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(path.resolve(name), bytes);
+          directory.reportDamage(storage::openFile);
+        }
+      }
+
+      directory.repairFiles();
+
+      assertThat(directory.hasIntactFiles(storage::openFile)).isTrue();
+      assertThat(DataDirectory.load(storage, UNREPLICATED).getLedger().countBookings())
+          .isEqualTo(LAST_INDEX);
+    }
+  }
+
   /** The ledger takes several writes, and a kill can follow any call of the storage. */
   @ParameterizedTest
   @CsvSource({"0, false", "5, false", "-1, false", "-1, true"})
