@@ -18,9 +18,12 @@
  *
  * Bounds: REPLICAS, SPARES, MAX_TERM, MAX_RESTARTS, MAX_BOOKINGS.
  * With DUPLICATE, one spare may be a duplicate. With EXCLUSION, two of three may exclude the third.
+ * With MOVE, a shard of three survives the loss of a member during a move: a leader may withdraw an
+ * uncommitted replacement, and may be the only witness of the learner that it has admitted.
  * Each of these plants a bug: ACKNOWLEDGE_OWN_RETIREMENT, COUNT_RETIRING_VOTE, JOIN_UNCOMMITTED,
  * ACCEPT_RETIRED, FORGET_GENERATIONS, IGNORE_WITNESS_GENERATIONS, IGNORE_FOLLOWER_VIEWS,
- * LEARN_ONE_GENERATION, SKIP_SAVE_IN_GATE, VOTE_UNRECOVERED.
+ * LEARN_ONE_GENERATION, SKIP_SAVE_IN_GATE, VOTE_UNRECOVERED, WITHDRAW_COMMITTED,
+ * WITNESS_UNCONFIRMED, WITNESS_ANY_PROCESS, WITNESS_AFTER_TWIN, EXCLUDE_BESIDE_SUCCESSION.
  */
 #define MACHINES (REPLICAS + SPARES)
 #define MAJORITY (REPLICAS / 2 + 1)
@@ -77,23 +80,45 @@
 #define MAY_EXCLUDE false
 #endif
 
+#ifdef MOVE
+#define MAY_MOVE true
+#else
+#define MAY_MOVE false
+#endif
+#ifdef WITHDRAW_COMMITTED
+#define IS_WITHDRAWABLE(entry) true
+#else
+#define IS_WITHDRAWABLE(entry) ((entryGenerations[entry] & SELF.generations) == 0)
+#endif
+#ifdef WITNESS_UNCONFIRMED
+#define IS_SUCCESSION_CONFIRMED true
+#else
+#define IS_SUCCESSION_CONFIRMED OTHER.isSuccessionConfirmed
+#endif
+#ifdef EXCLUDE_BESIDE_SUCCESSION
+#define AWAITS_SUCCESSOR false
+#else
+#define AWAITS_SUCCESSOR (OTHER.successor != 0)
+#endif
+
 /* A follower may have left the leader's term since it acknowledged. */
 #define IS_ELIGIBLE(purpose) ((purpose == ALL_MEMBERS && IS_MEMBER(other)) || \
   (purpose == RECOVERED_WITNESSES && IS_RECOVERED(other)) || \
   (purpose == SOLE_WITNESS && (OTHER.excluded & ~BIT(memberOf[self])) != 0) || \
+  (purpose == ADMITTING_LEADER && HAS(OTHER.successor, self) && IS_SUCCESSION_CONFIRMED) || \
   (purpose == VOTES && IS_RUNNING(other) && !IGNORES_VOTE && \
    POSITION(self) >= POSITION(other) && POSITION(self) >= REQUIRED_POSITION) || \
   (purpose == ACKNOWLEDGEMENTS && OTHER.hasAcknowledged && OTHER.lastTerm == SELF.term))
 #define HAS_SAME(field, index) (machines[index].field == machines[index - 1].field)
 /* Of two interchangeable machines, a step uses the second only together with the first. */
-#define IS_REDUNDANT(index, chosen) (!MAY_EXCLUDE && index > 0 && index < REPLICAS && !HAS(chosen, index - 1) && \
+#define IS_REDUNDANT(index, chosen) (!MAY_EXCLUDE && !MAY_MOVE && index > 0 && index < REPLICAS && !HAS(chosen, index - 1) && \
   HAS_SAME(role, index) && HAS_SAME(term, index) && HAS_SAME(log, index) && HAS_SAME(required, index) && \
   HAS_SAME(generations, index) && HAS_SAME(savedGenerations, index) && HAS_SAME(refused, index) && \
   HAS_SAME(hasAcknowledged, index) && (successors[index] | successors[index - 1]) == 0 && \
   ((damaged | duplicatedMembers) & (BIT(index) | BIT(index - 1))) == 0)
 
 mtype = { UNUSED, LEARNER, GATE, FOLLOWER, LEADER };
-mtype = { ALL_MEMBERS, RECOVERED_WITNESSES, SOLE_WITNESS, VOTES, ACKNOWLEDGEMENTS };
+mtype = { ALL_MEMBERS, RECOVERED_WITNESSES, SOLE_WITNESS, ADMITTING_LEADER, VOTES, ACKNOWLEDGEMENTS };
 
 /* A generation is named by its first machine, so a set of generations is a set of spares. */
 typedef Machine {
@@ -106,6 +131,8 @@ typedef Machine {
   byte generations;
   byte savedGenerations;
   byte refused;           /* the machines whose present incarnation it has superseded */
+  byte successor;         /* the set of the one learner whose gate it alone may witness */
+  bit isSuccessionConfirmed;
   byte excluded           /* of a sole witness: the set of the one member that it has excluded */
 }
 
@@ -168,6 +195,12 @@ inline learnGenerations(index) {
 
 /* Accepting one machine supersedes the duplicates of its generation, and ends its exclusion. */
 inline acceptMachine(observer, accepted) {
+#ifndef WITNESS_AFTER_TWIN
+  FOR_MACHINES(cursor) {
+    machines[observer].successor = machines[observer].successor &
+      ~((cursor != accepted && memberOf[cursor] == memberOf[accepted]) << cursor)
+  }
+#endif
   learned = impliedGenerations[accepted];
   learnGenerations(observer);
   machines[observer].excluded = machines[observer].excluded & ~BIT(memberOf[accepted]);
@@ -180,8 +213,14 @@ inline acceptMachine(observer, accepted) {
 
 inline enterGate() {
   FOR_MACHINES(cursor) {
+#ifndef WITNESS_ANY_PROCESS
+    /* Only the first incarnation of a learner has the id that its leader admitted. */
+    machines[cursor].successor = machines[cursor].successor & ~((SELF.role != LEARNER) << self);
+#endif
     machines[cursor].refused = machines[cursor].refused & ~BIT(self)
   }
+  SELF.successor = 0;
+  SELF.isSuccessionConfirmed = 0;
   SELF.role = GATE;
   SELF.hasAcknowledged = 0;
   SELF.refused = 0;
@@ -292,6 +331,40 @@ inline becomeLeader() {
   }
 }
 
+/* The learner is the process that asked, and the leader has superseded no machine of its member. */
+inline beginSuccession(entry) {
+  SELF.successor = entryGenerations[entry];
+  SELF.isSuccessionConfirmed = 0;
+  FOR_MACHINES(other) {
+    if
+    :: HAS(retirements[other], entry) && (HAS(SELF.excluded, memberOf[other]) || HAS(SELF.refused, other)) ||
+       HAS(entryGenerations[entry], other) && OTHER.role != LEARNER -> SELF.successor = 0
+    :: else
+    fi
+  }
+}
+
+/* The leader leaves its term, and drops its log from its own uncommitted replacement on. */
+inline withdrawReplacement() {
+  d_step {
+    total = 0;
+    for (cursor : 0 .. MAX_ENTRIES - 1) {
+      if
+      :: total == 0 && HAS(SELF.log, cursor) && entryGenerations[cursor] != 0 &&
+         entryTerms[cursor] == SELF.term && IS_WITHDRAWABLE(cursor) -> total = cursor
+      :: else
+      fi
+    }
+    if
+    :: total != 0 ->
+       SELF.log = SELF.log & (BIT(total) - 1);
+       SELF.role = FOLLOWER;
+       SELF.hasAcknowledged = 0
+    :: else
+    fi
+  }
+}
+
 inline commitEntries() {
   d_step {
     total = SELF.log;
@@ -311,6 +384,11 @@ inline commitEntries() {
       if
       :: HAS(total, cursor) && entryGenerations[cursor] != 0 ->
          learned = learned | entryGenerations[cursor];
+         if
+         :: MAY_MOVE && entryTerms[cursor] == SELF.term && (SELF.generations & entryGenerations[cursor]) == 0 ->
+            beginSuccession(cursor)
+         :: else
+         fi;
 #ifndef LEARN_ONE_GENERATION
          FOR_MACHINES(other) {
            impliedGenerations[other] =
@@ -411,6 +489,9 @@ inline takeLocalStep() {
      :: MAY_EXCLUDE ->
         chooseQuorum(SOLE_WITNESS, 1);
         isValid = quorum != 0
+     :: MAY_MOVE ->
+        chooseQuorum(ADMITTING_LEADER, 1);
+        isValid = quorum != 0
      fi;
      if
      :: isValid -> openGate()
@@ -428,6 +509,7 @@ inline takeLocalStep() {
      :: COUNT(quorum) == MAJORITY - 1 -> commitEntries()
      :: else
      fi
+  :: SELF.role == LEADER && MAY_MOVE -> withdrawReplacement()
   :: SELF.role == LEADER && bookingCount < MAX_BOOKINGS && entryCount < MAX_ENTRIES ->
      bookingCount++;
      appendEntry(0)
@@ -461,7 +543,21 @@ inline sendRequest() {
      :: !HAS(total, other) -> proposeReplacement()
      :: else
      fi
-  :: MAY_EXCLUDE && IS_RECOVERED(self) && IS_RECOVERED(other) && AGREE(self, other) &&
+  :: SELF.successor != 0 && IS_RECOVERED(other) && AGREE(self, other) && OTHER.excluded == 0 &&
+     SELF.term >= OTHER.term && POSITION(self) >= POSITION(other) ->
+     /* The third member replies that it has saved the generation. */
+     total = 0;
+     FOR_MACHINES(cursor) {
+       total = total | HAS(SELF.successor, cursor) << memberOf[cursor]
+     }
+     if
+     :: !HAS(total, memberOf[other]) ->
+        learned = SELF.generations;
+        learnGenerations(other);
+        SELF.isSuccessionConfirmed = 1
+     :: else
+     fi
+  :: MAY_EXCLUDE && IS_RECOVERED(self) && IS_RECOVERED(other) && AGREE(self, other) && !AWAITS_SUCCESSOR &&
      SELF.term >= OTHER.term && POSITION(self) >= POSITION(other) ->
      /* Both supersede the third member, and `self` has reached the state of `other`. */
      total = 3 - memberOf[self] - memberOf[other];
@@ -508,7 +604,7 @@ init {
        :: else ->
           if
           :: takeLocalStep()
-          :: SELF.role == LEADER || MAY_EXCLUDE ->
+          :: SELF.role == LEADER || SELF.successor != 0 || MAY_EXCLUDE ->
              select (other : 0 .. MACHINES - 1);
              if
              :: other == self || IS_REDUNDANT(other, BIT(self))

@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,7 +80,6 @@ class CutLinkOfFiveTest {
     assertServesAfterKillAndRestart();
   }
 
-  /** A replica that cannot write begins an incarnation every second. */
   @Test
   void servesAfterThatIfSecondReplicaHadFullDisk() {
     shard.cutLink(1, 2);
@@ -92,6 +92,23 @@ class CutLinkOfFiveTest {
     shard.healLinks();
     shard.runForMillis(3000);
     shard.bookSeats(shard.waitForLeader(), 2, 1);
+  }
+
+  /** Each tries to write once a second, and other replicas list only 8 incarnations of it. */
+  @Test
+  void servesAfterReplicaResumesThatMissedFullDisksOfTwoOthers() {
+    shard.getNode(1).pause();
+    for (int replica : List.of(2, 3)) {
+      shard.getDisk(replica).setCapacityBytes(0);
+      shard.bookSeats(0, 10 * replica, 5);
+      shard.runForMillis(12_000);
+      shard.getDisk(replica).setCapacityBytes(Long.MAX_VALUE);
+      shard.runForMillis(3000);
+    }
+    shard.getNode(4).kill();
+    shard.getNode(1).resume();
+    shard.runForMillis(3000);
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
   }
 
   /** No predecessor list names the incarnation that only replica 1 has accepted. */

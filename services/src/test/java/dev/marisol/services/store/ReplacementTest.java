@@ -118,9 +118,6 @@ class ReplacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "From the entry until its commit, neither machine of the moved member counts",
-      withExceptions = AssertionError.class)
   void servesIfAnotherMemberDiesWhileAMoveIsBeingCommitted() {
     SimulatedShard shard = createShard(3);
     shard.startLearner(2);
@@ -132,6 +129,54 @@ class ReplacementTest {
     shard.runForMillis(10_000);
 
     assertServesEveryBooking(shard);
+  }
+
+  /** The new machine's gate opens only after the runners have spread its address. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 100})
+  void servesIfAnotherMemberDiesAfterAMoveIsCommitted(int delayMillis) {
+    assertServesEveryBooking(killThirdMemberAfterCommitOfMove(delayMillis));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "For one round trip, the leader cannot know that the third refuses the old machine",
+      withExceptions = AssertionError.class)
+  void servesIfAnotherMemberDiesAsItsAcknowledgementCommitsAMove() {
+    SimulatedShard shard = killThirdMemberAfterCommitOfMove(0);
+    shard.runForMillis(1000);
+    assertServesEveryBooking(shard);
+  }
+
+  /** An earlier process of that generation may have accepted another machine of the leader. */
+  @Test
+  void leaderAloneWitnessesNoRestartedSuccessor() {
+    SimulatedShard shard = killThirdMemberAfterCommitOfMove(5);
+
+    shard.restart(2, files -> files);
+    shard.runForMillis(3000);
+
+    assertThat(shard.hasOpenGate(2)).isFalse();
+  }
+
+  /** Replica 1 holds the withdrawn entry, and returns after later bookings have taken its index. */
+  @Test
+  void withdrawnMoveIsOverwrittenAndRepeated() {
+    SimulatedShard shard = createShard(3);
+    Machine learner = shard.startLearner(2);
+    long lastIndex = shard.readHistory(0).position().index();
+    shard.waitUntil("the entry", 300, () -> shard.readHistory(0).position().index() > lastIndex);
+    shard.blockLink(1, 0);
+    shard.waitUntil("its copy", 300, () -> shard.readHistory(1).position().index() > lastIndex);
+    shard.isolate(1);
+    shard.runForMillis(1000);
+    assertServesEveryBooking(shard);
+    assertThat(learner.isInPhase(ReplicaPhase.LEARNER)).isTrue();
+
+    shard.healLinks();
+
+    shard.waitUntil("admission", 3000, () -> learner.isInPhase(ReplicaPhase.MEMBER));
+    shard.waitForBookingCount(1, BOOKING_COUNT + 1);
   }
 
   /** The other two may have committed the entry, and may elect a leader in the same term. */
@@ -400,6 +445,21 @@ class ReplacementTest {
     assertThat(shard.waitForLeader()).isZero();
     shard.bookSeats(0, 0, BOOKING_COUNT);
     shard.runForMillis(200);
+    return shard;
+  }
+
+  private static SimulatedShard killThirdMemberAfterCommitOfMove(int delayMillis) {
+    SimulatedShard shard = createShard(3);
+    Machine retired = shard.getMember(2);
+    Machine successor = shard.startLearner(2);
+    long lastIndex = shard.invariants.getCommitIndex();
+    shard.waitUntil("the commit", 300, () -> shard.invariants.getCommitIndex() > lastIndex);
+    shard.runForMillis(delayMillis);
+    shard.getNode(1).kill();
+    shard.runForMillis(300);
+    retired.node.kill();
+    shard.setMember(successor);
+    shard.updateAddresses();
     return shard;
   }
 

@@ -252,8 +252,7 @@ class LiveCommandsIT {
       assertThat(first.injectFault(2, "restart store-0-2 --duration=1ms --disk=empty"))
           .contains("only copy", "store-0-1");
     } finally {
-      first.waitForStatus("active faults: none");
-      first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
+      first.injectFault(0, "restart store-0-1 --duration=3s --wait");
     }
   }
 
@@ -272,8 +271,7 @@ class LiveCommandsIT {
     try {
       assertThat(first.injectFault(2, erasure)).contains("only copy", "damaged files: " + name);
     } finally {
-      first.waitForStatus("active faults: none");
-      first.injectFault(0, "restart " + name + " --duration=1ms --wait");
+      first.injectFault(0, "restart " + name + " --duration=3s --wait");
     }
     first.waitUntilHealthy();
     first.injectFault(0, erasure);
@@ -361,7 +359,10 @@ class LiveCommandsIT {
     assertThat(first.getStatus()).contains("controls: on").doesNotContain("died");
   }
 
-  /** A replica rewrites a damaged file at once. A rewrite that begins in the next 3 s now hangs. */
+  /**
+   * A replica rewrites a damaged file at once. A rewrite that begins in the next 3 s now hangs
+   * until a restart.
+   */
   private void delayRewrites(String replicaName) {
     first.injectFault(0, "slow_disk %s --latency=60s --duration=3s".formatted(replicaName));
   }

@@ -38,8 +38,8 @@ final class LoopbackChain implements AutoCloseable {
     Stream.of(settings).forEach(setting -> options.add("--set=" + setting));
     if (hostCount > 1) {
       int portCount = hostCount + 3 * (3 + 2 * shardCount * replicaCount);
-      options.add("--hosts=127.0.0.1" + ",127.0.0.1".repeat(hostCount - 1));
-      options.addAll(List.of("--bind=127.0.0.1", "--base-port=" + ports.acquirePorts(portCount)));
+      options.add("--hosts=127.0.0.2" + ",127.0.0.2".repeat(hostCount - 1));
+      options.addAll(List.of("--bind=127.0.0.2", "--base-port=" + ports.acquirePorts(portCount)));
     }
   }
 

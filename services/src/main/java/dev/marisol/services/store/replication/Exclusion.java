@@ -36,7 +36,7 @@ final class Exclusion {
     return members.getOthers().size() != 2 || findConfirmation() != null
         ? List.of()
         : members.getOthers().stream()
-            .filter(member -> members.isStopped(getThird(member)))
+            .filter(member -> members.isStopped(members.getThird(member)))
             .toList();
   }
 
@@ -45,7 +45,7 @@ final class Exclusion {
     if (members.getOthers().size() != 2) {
       return;
     }
-    Member third = getThird(member);
+    Member third = members.getThird(member);
     Incarnation incarnation = membership.getAccepted(third);
     if (membership.isCurrent(incarnation)
         && members.isStopped(third)
@@ -62,6 +62,7 @@ final class Exclusion {
     } else if (confirmation == null
         && round >= firstRound
         && reply.recovered()
+        && !reply.awaitsSuccessor()
         && reply
             .view()
             .findAccepted(third)
@@ -75,7 +76,7 @@ final class Exclusion {
   /** Returns whether a recovered replica in this state holds every promise of the shard. */
   boolean isSoleWitness(int term, LogPosition position) {
     ProbeReply reply = findConfirmation();
-    return reply != null && term >= reply.term() && !position.isBehind(reply.history().position());
+    return reply != null && reply.isCoveredBy(term, position);
   }
 
   /** An exclusion ends when this replica accepts the next incarnation. */
@@ -83,12 +84,5 @@ final class Exclusion {
     return excluded != null && excluded.equals(membership.getAccepted(excluded.member()))
         ? confirmation
         : null;
-  }
-
-  private Member getThird(Member member) {
-    return members.getOthers().stream()
-        .filter(other -> !other.equals(member))
-        .findAny()
-        .orElseThrow();
   }
 }

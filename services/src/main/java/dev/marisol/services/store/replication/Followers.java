@@ -148,11 +148,16 @@ final class Followers {
     return !hasQuorumWithin(QUORUM_TIMEOUT_TICKS);
   }
 
+  boolean isResponding(Member member) {
+    return hasRespondedWithin(getFollower(member), QUORUM_TIMEOUT_TICKS)
+        && !context.members().isDisconnected(member);
+  }
+
   /** Returns whether {@code member} responds, and one request would bring it up to date. */
   boolean isCaughtUp(Member member) {
-    Follower follower = getFollower(member);
-    return hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS)
-        && getLastIndex() - getState(follower).matchIndex() < ReplicationCodec.MAX_BATCH_SIZE / 2;
+    return isResponding(member)
+        && getLastIndex() - getState(getFollower(member)).matchIndex()
+            < ReplicationCodec.MAX_BATCH_SIZE / 2;
   }
 
   /** Begins a term, whose first responses get {@code extraTicks} more time. */

@@ -40,6 +40,7 @@ final class Learner {
   private final ReplicaContext context;
   private final DataDirectory directory;
   private final Membership membership;
+  private final long incarnation;
   private final Consumer<IOException> onWriteFailure;
   private final List<Member> sources;
   private final CatchUpWindow window = new CatchUpWindow();
@@ -59,12 +60,18 @@ final class Learner {
 
   /** The learner sends and writes nothing more once it has called {@code onWriteFailure}. */
   Learner(ReplicaContext context, DataDirectory directory, Consumer<IOException> onWriteFailure) {
+    this.incarnation = context.createIncarnation();
     this.context = context;
     this.directory = directory;
     this.membership = context.members().getMembership();
     this.onWriteFailure = onWriteFailure;
     this.sources = List.copyOf(context.members().getOthers());
     this.source = sources.get(0);
+  }
+
+  /** Returns the id of the incarnation that follows this learner. See {@link Succession}. */
+  long getIncarnation() {
+    return incarnation;
   }
 
   /** Returns what the last comparison with a source's history found. */
@@ -85,6 +92,7 @@ final class Learner {
     CopyRequest request =
         new CopyRequest(
             new Replacement(context.identity().replica(), membership.getOwnGeneration()),
+            incarnation,
             directory.getLedger().countBookings(),
             window.getSize(),
             List.copyOf(directory.readHistory(List.of()).listCheckpoints()),

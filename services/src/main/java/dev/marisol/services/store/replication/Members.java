@@ -91,6 +91,11 @@ final class Members {
     return clients.keySet();
   }
 
+  /** Returns the member of a shard of three that is neither this replica nor {@code member}. */
+  Member getThird(Member member) {
+    return getOthers().stream().filter(other -> !other.equals(member)).findAny().orElseThrow();
+  }
+
   Membership getMembership() {
     return membership;
   }

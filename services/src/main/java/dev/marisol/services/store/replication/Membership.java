@@ -41,6 +41,7 @@ final class Membership {
   private final Member self;
   private final int ownGeneration;
   private final long[] acceptedIds;
+  private final long[] previouslyAcceptedIds;
   private volatile Generations generations = Generations.ORIGINAL;
   private volatile boolean hasSuccessor;
 
@@ -70,6 +71,7 @@ final class Membership {
     this.self = self;
     this.ownGeneration = Generations.requireValid(ownGeneration);
     this.acceptedIds = new long[replicaCount];
+    this.previouslyAcceptedIds = new long[replicaCount];
     this.vector = new IncarnationVector(self.replica(), Collections.nCopies(replicaCount, NONE));
     this.ownIncarnation = new Incarnation(self, NONE);
   }
@@ -146,6 +148,11 @@ final class Membership {
 
   Incarnation getAccepted(Member member) {
     return new Incarnation(member, acceptedIds[member.replica()]);
+  }
+
+  /** Returns the incarnation that was accepted just before {@link #getAccepted}. */
+  Incarnation getPreviouslyAccepted(Member member) {
+    return new Incarnation(member, previouslyAcceptedIds[member.replica()]);
   }
 
   boolean isSuperseded(Incarnation incarnation) {
@@ -338,6 +345,7 @@ final class Membership {
     if (previous.id() != NONE) {
       supersedeIncarnation(previous);
     }
+    previouslyAcceptedIds[incarnation.member().replica()] = previous.id();
     acceptedIds[incarnation.member().replica()] = incarnation.id();
     setCurrentId(incarnation.member(), isSuperseded(incarnation) ? NONE : incarnation.id());
   }

@@ -117,7 +117,7 @@ final class RaftSession implements Leader {
     proposals =
         new Proposals(
             node, context, store, followers, transfer, results, task -> runStep(task::run));
-    replacements = new Replacements(context, directory, followers, transfer, proposals);
+    replacements = new Replacements(node, context, directory, followers, transfer, proposals);
     router =
         new MessageRouter(
             node.state(),
@@ -193,6 +193,7 @@ final class RaftSession implements Leader {
         followers.isLeading()
             ? () -> followers.onTick(extraTicks)
             : () -> elections.onTick(extraTicks));
+    runStep(() -> replacements.onTick(extraTicks));
     runStep(() -> store.onTick(context.snapshotInterval()));
   }
 
@@ -264,7 +265,11 @@ final class RaftSession implements Leader {
           router.respondAfterFlush(
               () ->
                   responder.reply(
-                      gate.createReply(probe.checkpoints(), isRecovered(), getKnownTerm())));
+                      gate.createReply(
+                          probe.incarnation(),
+                          probe.checkpoints(),
+                          isRecovered(),
+                          getKnownTerm())));
         });
   }
 
@@ -304,6 +309,7 @@ final class RaftSession implements Leader {
   }
 
   private void applyReplacement(Replacement replacement) {
+    replacements.findSuccessor(replacement).ifPresent(this::beginSuccession);
     Membership membership = context.members().getMembership();
     membership.learnGenerations(
         membership
@@ -311,6 +317,21 @@ final class RaftSession implements Leader {
             .withGeneration(replacement.replica(), replacement.generation()));
     // A snapshot that covers the entry may follow within this step.
     bufferGenerations();
+  }
+
+  /**
+   * Until the third member has confirmed the commit, its loss stops the shard. So nothing waits.
+   */
+  private void beginSuccession(Incarnation successor) {
+    gate.beginSuccession(successor);
+    Step confirmCommit =
+        () -> {
+          if (followers.isLeading()) {
+            followers.sendNewEntries(context.members().getThird(successor.member()));
+            gate.probeUnverifiedMembers();
+          }
+        };
+    context.loop().execute(() -> runStep(confirmCommit));
   }
 
   private void bufferGenerations() {

@@ -11,7 +11,11 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.AdmitLearner;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
+import io.microraft.exception.IndeterminateStateException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +36,13 @@ import org.jspecify.annotations.Nullable;
  *       they are in their own gates. From then on they refuse the old machine, and every later gate
  *       inherits that (see {@link Membership}).
  * </ol>
+ *
+ * <p>If the old machine runs, the loss of another member must not stop the shard. Before the commit
+ * the leader withdraws the entry, and afterwards it witnesses the new machine by {@link
+ * Succession}.
  */
 final class Replacements {
+  private final RaftNodeImpl node;
   private final ReplicaContext context;
   private final DataDirectory directory;
   private final Followers followers;
@@ -41,12 +50,22 @@ final class Replacements {
   private final Proposals proposals;
   private boolean isProposalPending;
 
+  /** The last admission that this replica has proposed, and the term in which it did. */
+  private @Nullable AdmitLearner proposedAdmission;
+
+  private int proposalTerm;
+
+  /** For how long that admission has lacked a majority of the other members. */
+  private int blockedTicks;
+
   Replacements(
+      RaftNodeImpl node,
       ReplicaContext context,
       DataDirectory directory,
       Followers followers,
       LeadershipTransfer transfer,
       Proposals proposals) {
+    this.node = node;
     this.context = context;
     this.directory = directory;
     this.followers = followers;
@@ -68,7 +87,8 @@ final class Replacements {
     int bookingCount = ledger.countBookings();
     int firstIndex = Math.min(request.firstIndex(), bookingCount);
     int endIndex = Math.min(bookingCount, firstIndex + request.maxBookingCount());
-    AdmitLearner admission = new AdmitLearner(request.replacement(), firstIndex);
+    AdmitLearner admission =
+        new AdmitLearner(request.replacement(), request.incarnation(), firstIndex);
     if (request.isCaughtUp() && status.leader() != null) {
       admitLearner(admission);
     } else if (request.isCaughtUp() && status.leaderReplica() != StoreMessage.NO_LEADER) {
@@ -113,7 +133,77 @@ final class Replacements {
       transfer.beginTransfer(helpers.get(0));
     } else {
       isProposalPending = true;
+      proposedAdmission = admission;
+      proposalTerm = node.state().term();
       proposals.proposeOperation(replacement, result -> isProposalPending = false);
     }
+  }
+
+  /**
+   * Returns the learner that this leader of three may witness alone. Called as {@code replacement}
+   * is applied, before its generation retires the old machine.
+   */
+  Optional<Incarnation> findSuccessor(Replacement replacement) {
+    return findUncommittedAdmission()
+        .filter(admission -> admission.replacement().equals(replacement))
+        .filter(admission -> context.identity().replicaCount() == 3)
+        .map(
+            admission ->
+                new Incarnation(new Member(replacement.replica()), admission.incarnation()));
+  }
+
+  /** Withdraws a move that has lost its majority. {@code extraTicks} allows for slow disks. */
+  void onTick(int extraTicks) {
+    Optional<Replacement> blocked =
+        findUncommittedAdmission().map(AdmitLearner::replacement).filter(this::isBlocked);
+    blockedTicks = blocked.isPresent() ? blockedTicks + 1 : 0;
+    if (blockedTicks > extraTicks) {
+      withdrawEntry(blocked.orElseThrow());
+    }
+  }
+
+  /**
+   * Returns the admission of this leader's present term, while the old machine is still current.
+   */
+  private Optional<AdmitLearner> findUncommittedAdmission() {
+    Membership membership = context.members().getMembership();
+    return Optional.ofNullable(proposedAdmission)
+        .filter(admission -> followers.isLeading() && node.state().term() == proposalTerm)
+        .filter(
+            admission -> {
+              Incarnation accepted =
+                  membership.getAccepted(new Member(admission.replacement().replica()));
+              return membership.isCurrent(accepted)
+                  && accepted.getGeneration() < admission.replacement().generation();
+            });
+  }
+
+  private boolean isBlocked(Replacement replacement) {
+    long helperCount =
+        context.members().getOthers().stream()
+            .filter(member -> member.replica() != replacement.replica())
+            .filter(followers::isResponding)
+            .count();
+    return helperCount + 1 < context.identity().getMajority();
+  }
+
+  /**
+   * Leaves the term, and drops the log from {@code replacement} on, so that the old machine can
+   * vote and acknowledge again. Only this leader could commit those entries in its term, and it has
+   * not. A later leader that holds them needs new acknowledgements.
+   */
+  private void withdrawEntry(Replacement replacement) {
+    RaftState state = node.state();
+    directory.getLog().getEntries().stream()
+        .filter(entry -> entry.getIndex() > state.commitIndex() && entry.getTerm() == proposalTerm)
+        .filter(entry -> entry.getOperation().equals(replacement))
+        .findFirst()
+        .ifPresent(
+            entry -> {
+              node.toFollower(proposalTerm + 1);
+              state.invalidateFuturesFrom(entry.getIndex(), new IndeterminateStateException());
+              state.log().truncateEntriesFrom(entry.getIndex());
+              directory.getLog().dropEntriesAfter(entry.getIndex() - 1);
+            });
   }
 }

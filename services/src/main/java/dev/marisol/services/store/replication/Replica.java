@@ -12,6 +12,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.Generations;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
@@ -24,6 +25,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -232,7 +234,7 @@ public final class Replica {
       }
     } else if (learner != null) {
       lastHealthyNanos = context.loop().nanoTime();
-      createGateOrLearner();
+      createGate(learner.getIncarnation());
     } else if (gate == null) {
       reloadDirectory();
     } else {
@@ -398,11 +400,15 @@ public final class Replica {
 
   private void createGateOrLearner() {
     if (context.members().getMembership().isAdmitted()) {
-      learner = null;
-      gate = new StartupGate(context, directory, initialDirectory);
+      createGate(context.createIncarnation());
     } else {
       learner = new Learner(context, directory, this::handleWriteFailure);
     }
+  }
+
+  private void createGate(long incarnation) {
+    learner = null;
+    gate = new StartupGate(context, directory, initialDirectory, incarnation);
   }
 
   private void handleWriteFailure(IOException failure) {
@@ -412,6 +418,8 @@ public final class Replica {
   }
 
   private void startSession(StartupGate openGate, StartupGate.Bounds bounds) {
+    History history = directory.readHistory(List.of());
+    int term = directory.getLog().getTerm();
     try {
       directory.getLog().dropEntriesAfter(bounds.keptIndex());
       directory.getLog().addGenerations(context.members().getMembership().getGenerations());
@@ -423,7 +431,17 @@ public final class Replica {
               ? DirectoryConflict.UNWRITABLE
               : DirectoryConflict.LOG_LOST);
       openGate.sendLogSuffixes();
-      reloadDirectory();
+      // Others remember only the latest incarnations, so a full disk must not begin one a second.
+      // This one has promised nothing, and has only ever replied from its gate.
+      reloadDirectory(
+          () -> {
+            if (directory.getLog().getTerm() == term
+                && directory.readHistory(List.of()).equals(history)) {
+              createGate(openGate.getIncarnation());
+            } else {
+              createGateOrLearner();
+            }
+          });
       return;
     }
     reportConflict(DirectoryConflict.NONE);
@@ -456,14 +474,18 @@ public final class Replica {
     }
   }
 
-  /** Answers probes from the disk at once, but waits before the next attempt to write to it. */
   private void reloadDirectory() {
+    reloadDirectory(this::createGateOrLearner);
+  }
+
+  /** Answers probes from the disk at once, but waits before the next attempt to write to it. */
+  private void reloadDirectory(Runnable onLoaded) {
     retryDelayTicks = RETRY_DELAY_TICKS;
     learner = null;
     gate = null;
     try {
       directory = directory.reloadLog();
-      createGateOrLearner();
+      onLoaded.run();
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot read {}: {}", context.identity(), failure.toString());
       reportConflict(DirectoryConflict.UNWRITABLE);

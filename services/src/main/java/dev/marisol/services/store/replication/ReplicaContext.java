@@ -23,6 +23,11 @@ record ReplicaContext(
     return (random.nextLong() + loop.nanoTime()) | Long.MIN_VALUE;
   }
 
+  /** Returns the id of a new incarnation of this machine. */
+  long createIncarnation() {
+    return Incarnation.createId(members.getMembership().getOwnGeneration(), createUniqueId());
+  }
+
   int countTicks(long durationNanos) {
     return (int) (durationNanos / ReplicaTiming.TICK_NANOS);
   }

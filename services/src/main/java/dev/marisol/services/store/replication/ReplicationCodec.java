@@ -111,17 +111,21 @@ public final class ReplicationCodec implements MessageCodec {
           .writeInt(reply.coldStartTerm())
           .writeByte(reply.stoppedReplicaMask())
           .writeBoolean(reply.isSoleWitness())
+          .writeBoolean(reply.awaitsSuccessor())
           .writeLong(reply.discardedIndex());
       reply.generations().writeTo(output);
       reply.view().writeTo(output);
     } else if (message instanceof CopyRequest request) {
       request.replacement().writeTo(output.writeByte(COPY_REQUEST));
-      output.writeInt(request.firstIndex()).writeInt(request.maxBookingCount());
+      output
+          .writeLong(request.incarnation())
+          .writeInt(request.firstIndex())
+          .writeInt(request.maxBookingCount());
       writeBatch(request.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
       output.writeBoolean(request.isCaughtUp());
     } else if (message instanceof AdmitLearner admission) {
       admission.replacement().writeTo(output.writeByte(ADMIT_LEARNER));
-      output.writeInt(admission.bookingCount());
+      output.writeLong(admission.incarnation()).writeInt(admission.bookingCount());
     } else if (message instanceof CopyReply reply) {
       writeCopyReply(reply, output.writeByte(COPY_REPLY));
     } else {
@@ -180,17 +184,20 @@ public final class ReplicationCodec implements MessageCodec {
               input.readInt(),
               input.readByte(),
               input.readBoolean(),
+              input.readBoolean(),
               input.readLong(),
               Generations.readFrom(input),
               MembershipView.readFrom(input));
       case COPY_REQUEST ->
           new CopyRequest(
               Replacement.readFrom(input),
+              input.readLong(),
               input.readInt(),
               input.readInt(),
               readBatch(ByteBuf::readLong, input),
               input.readBoolean());
-      case ADMIT_LEARNER -> new AdmitLearner(Replacement.readFrom(input), input.readInt());
+      case ADMIT_LEARNER ->
+          new AdmitLearner(Replacement.readFrom(input), input.readLong(), input.readInt());
       case COPY_REPLY ->
           new CopyReply(
               Generations.readFrom(input), input.readBoolean() ? readCopyBatch(input) : null);

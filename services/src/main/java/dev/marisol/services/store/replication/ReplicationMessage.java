@@ -98,7 +98,8 @@ sealed interface ReplicationMessage extends Message {
    *     gate opens, since that gate hears the asker first
    * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
    * @param stoppedReplicaMask see {@link Members#getStoppedReplicaMask}
-   * @param isSoleWitness whether its reply alone may open a gate. See {@link Exclusion}
+   * @param isSoleWitness whether its reply alone may open the asker's gate. See {@link Exclusion}
+   * @param awaitsSuccessor see {@link Succession#awaitsSuccessor}
    * @param discardedIndex the last index of a snapshot whose bookings its ledger lacked, or 0
    */
   record ProbeReply(
@@ -110,6 +111,7 @@ sealed interface ReplicationMessage extends Message {
       int coldStartTerm,
       int stoppedReplicaMask,
       boolean isSoleWitness,
+      boolean awaitsSuccessor,
       long discardedIndex,
       Generations generations,
       MembershipView view)
@@ -121,6 +123,13 @@ sealed interface ReplicationMessage extends Message {
     /** Returns the last index that its files show to be committed, even if they lack the entry. */
     long getProvenCommitIndex() {
       return Math.max(history.appliedIndex(), discardedIndex);
+    }
+
+    /**
+     * Returns whether a replica in {@code otherTerm} at {@code position} holds all its promises.
+     */
+    boolean isCoveredBy(int otherTerm, LogPosition position) {
+      return otherTerm >= term && !position.isBehind(history.position());
     }
 
     boolean isInGate() {
@@ -141,12 +150,14 @@ sealed interface ReplicationMessage extends Message {
   /**
    * The request of a {@link Learner} that awaits {@code replacement}.
    *
+   * @param incarnation the one with which it will enter its gate
    * @param firstIndex the number of bookings that it holds
    * @param checkpoints the log indexes at which the reply should have ledger hashes
    * @param isCaughtUp whether the previous reply had the last bookings. It is then admitted
    */
   record CopyRequest(
       Replacement replacement,
+      long incarnation,
       int firstIndex,
       int maxBookingCount,
       List<Long> checkpoints,
@@ -159,7 +170,8 @@ sealed interface ReplicationMessage extends Message {
   }
 
   /** Tells the leader that a learner with {@code bookingCount} bookings has caught up. */
-  record AdmitLearner(Replacement replacement, int bookingCount) implements ReplicationMessage {}
+  record AdmitLearner(Replacement replacement, long incarnation, int bookingCount)
+      implements ReplicationMessage {}
 
   /** Has a {@code batch} only from a replica that has passed its gate and caught up. */
   record CopyReply(Generations generations, @Nullable CopyBatch batch)

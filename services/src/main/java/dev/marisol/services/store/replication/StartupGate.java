@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A majority of the shard has replied as recovered. The replica then keeps only the terms
  *       that one of them has. One that is part of every majority counts as such a majority (see
- *       {@link Exclusion}).
+ *       {@link Exclusion} and {@link Succession}).
  *   <li>Every other member has replied twice as the same incarnation, the second time to a probe
  *       sent after all the first replies. All of them ran at one instant, when only a minority of
  *       the disks was damaged. A foreign disk counts as an empty one. The replica may be the only
@@ -86,6 +86,7 @@ final class StartupGate {
   /** The incarnations whose start {@link #firstConfirmationRound} follows. */
   private final RecentIncarnations deferrals = new RecentIncarnations();
 
+  private @Nullable Succession succession;
   private long nextRound;
 
   /** The first round whose replies count as second replies. See {@link #deferConfirmation}. */
@@ -102,14 +103,18 @@ final class StartupGate {
 
   private DirectoryConflict conflict = DirectoryConflict.NONE;
 
-  StartupGate(ReplicaContext context, DataDirectory directory, InitialDirectory initialDirectory) {
+  /** No other replica must have heard that a gate of {@code incarnation} has opened. */
+  StartupGate(
+      ReplicaContext context,
+      DataDirectory directory,
+      InitialDirectory initialDirectory,
+      long incarnation) {
     this.initialDirectory = initialDirectory;
     this.exclusion = new Exclusion(context.members());
     this.context = context;
     this.directory = directory;
     this.membership = context.members().getMembership();
-    this.incarnation =
-        Incarnation.createId(membership.getOwnGeneration(), context.createUniqueId());
+    this.incarnation = incarnation;
     membership.beginIncarnation(incarnation);
   }
 
@@ -124,11 +129,12 @@ final class StartupGate {
 
   /** Returns the reply of this replica to other gates until its own has opened. */
   ProbeReply readDiskState(Collection<Long> checkpoints) {
-    return createReply(checkpoints, false, Integer.MAX_VALUE);
+    return createReply(IncarnationVector.NONE, checkpoints, false, Integer.MAX_VALUE);
   }
 
-  /** See {@link ProbeReply} for the parameters. */
-  ProbeReply createReply(Collection<Long> checkpoints, boolean isRecovered, int knownTerm) {
+  /** Returns the reply to the incarnation {@code asker}. See {@link ProbeReply} for the rest. */
+  ProbeReply createReply(
+      long asker, Collection<Long> checkpoints, boolean isRecovered, int knownTerm) {
     int term = Math.max(directory.getLog().getTerm(), initialDirectory.discardedTerm());
     History history = directory.readHistory(checkpoints);
     return new ProbeReply(
@@ -139,16 +145,30 @@ final class StartupGate {
         knownTerm,
         coldStartTerm,
         context.members().getStoppedReplicaMask(),
-        isRecovered && exclusion.isSoleWitness(term, history.position()),
+        isRecovered
+            && (exclusion.isSoleWitness(term, history.position())
+                || (succession != null
+                    && succession.isSoleWitness(asker, term, history.position()))),
+        succession != null && succession.awaitsSuccessor(),
         directory.getDiscardedIndex(),
         membership.getGenerations(),
         membership.createView());
+  }
+
+  /**
+   * Called on the leader of three that commits the move of a running member to {@code successor}.
+   */
+  void beginSuccession(Incarnation successor) {
+    succession = new Succession(context.members(), context.loop()::nanoTime, successor);
   }
 
   /** Probes the members whose incarnation, or whose view of a stopped one, is in question. */
   void probeUnverifiedMembers() {
     Set<Member> members = new LinkedHashSet<>(context.members().listUnverified());
     members.addAll(exclusion.listMembersToProbe());
+    if (succession != null) {
+      members.addAll(succession.listMembersToProbe());
+    }
     members.addAll(context.silences().takeMembersToProbe(context.loop().nanoTime()));
     if (!membership.listUnconfirmedOpenings().isEmpty()) {
       members.addAll(context.members().getOthers());
@@ -321,6 +341,9 @@ final class StartupGate {
       context.silences().recordRecoveredProbeReply(member);
     }
     exclusion.recordReply(member, reply, round, nextRound);
+    if (succession != null) {
+      succession.recordReply(member, reply);
+    }
     if (isNew) {
       firstStableRound = nextRound;
     }
@@ -347,9 +370,12 @@ final class StartupGate {
   /** Returns whether the witnesses had accepted this incarnation before and after one instant. */
   private boolean isAcceptedByWitnesses(HistoryComparison comparison) {
     boolean hasRecoveredMajority = hasRecoveredMajority(comparison);
+    boolean hasSoleWitness =
+        comparison.listRecovered().stream().anyMatch(ProbeReply::isSoleWitness);
     List<ReceivedReply> replies =
         listValidReplies().stream()
             .filter(received -> !hasRecoveredMajority || received.reply().recovered())
+            .filter(received -> !hasSoleWitness || received.reply().isSoleWitness())
             .toList();
     int requiredCount =
         hasRecoveredMajority

@@ -70,6 +70,7 @@ class HistoryComparisonTest {
         coldStartTerm,
         0,
         false,
+        false,
         0,
         Generations.ORIGINAL,
         new MembershipView(List.of(), List.of(), List.of(), List.of()));

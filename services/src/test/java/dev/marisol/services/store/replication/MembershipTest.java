@@ -153,6 +153,7 @@ class MembershipTest {
         isInGate ? -1 : 0,
         0,
         false,
+        false,
         0,
         Generations.ORIGINAL,
         view);
