@@ -23,11 +23,29 @@ and leaves them out of the status line. Once a response has begun, its own write
 is passed on after 50 ms, so a client that half-closes only then can still be cut. A leading zero for the next chunk's size would have been a probe too, but a body cut after it looks complete to lenient parsers.
 
 A client that has left becomes a half-close towards an HTTP/1.1 upstream, which can still answer, so the permit of a server that keeps working ends exactly as before.
-If the upstream closes, or the stream is reset, the end of the work is unknown. The permit is then kept for as long again as the request has run, up to 5 s. A fixed 5 s would have made each
-early cancellation an overdue request, and let one client open a route's breaker. A request that is cancelled within the healthy share of the timeout is not measured at all.
+If the upstream closes, or the stream is reset, the end of the work is unknown. A fixed 5 s would have made each early cancellation an overdue request, and let one client open a route's breaker.
+So a request that is cancelled within the healthy share of the timeout is load for as long again as it has run, and is not measured. One that timed out is load for five times as long, up to 5 s, and is a failure.
+
+I first used a factor of 1 for both, expecting a long hold to delay the recovery from a stall. These are answers in 45 s from a Node.js mock of 200 requests/s that keeps working, with a 1 s timeout,
+on a busy machine. Runs of one setting differ by up to 1,100, so the only clear result is that the long hold delays nothing. The factor of 1 had the slowest recoveries, and I kept the old 5 s.
+
+| incident | before this fix | factor 1 | factor 2 | 5 s |
+|---|--:|--:|--:|--:|
+| A pause of 20 s | 3,483 | 3,391 | 3,401 | 3,406 |
+| A collapse, and then a switch to `enforce` | 4,378 | 3,905 | 4,110 | 4,169 |
+| A surge without `--timeout`, three runs | 4,364-4,666 | 3,955-4,851 | 3,726-4,467 | 4,172-5,048 |
+| Slow requests fill the workers, two runs | 4,056-4,208 | 3,737-3,846 | 3,929-3,978 | 3,715-3,723 |
+
+The last row may be a real cost of up to 10%: the gate no longer sees when such a server finishes abandoned work.
 
 **Netty.** In 4.2.21, epoll drops a half-closed socket from its set, so a reset goes unseen and the next change of interest fails with `ENOENT`. A test with pipelined requests showed that. 4.2.22 fixes both, and the project now uses it.
 
 **Cost.** One `shutdown` for each HTTP/1.1 connection that its client closes, and one more write if a request is open then.
 
 **Tests.** `DisconnectTest` and `RandomExchangesTest`.
+
+## A WebSocket lost its last messages
+
+A model tester's upstream sent 2 MB and a Close frame, and closed its output. A slow client that still sent frames got 100,223 of 2,008,004 bytes. The tunnel closed the client's socket
+once the kernel had the bytes, and the client's next frame caused a reset that discarded them. Each direction now ends by a half-close, and a socket closes when both have, or at the idle timeout.
+`ClosingTest` has the test.

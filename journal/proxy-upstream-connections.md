@@ -21,6 +21,8 @@
 | Keeping whole bodies | Unbounded memory. A server grants no window to a stream that it refuses, so 2 MiB covers any length if its initial window is at most 1 MiB |
 
 **Cost.** Large uploads to an HTTP/2 upstream use as many connections as they do over HTTP/1.1, and small requests one for every 200 instead of 1,000.
-While the only HTTP/2 upstream is paused for over 2 s, new requests wait for a new connection, and get 502 `upstream_unreachable` if its settings take 5 s.
+
+**A regression of the first version.** While the only HTTP/2 upstream was paused, requests waited for a new connection. Those whose clients left were not counted as failures, so in 20 s
+3,564 timed out and 63 were shed, and 356 got 502 when the handshake timed out. Such a wait is now a failure like any other (285 to 397 timeouts), and goes on while the silent connection is open.
 
 **Tests.** `UpstreamConnectionsTest`, `StreamIsolationTest`, `SocketBudgetTest` and `TlsTest`. The tests of the † rows use mock servers with those limits.

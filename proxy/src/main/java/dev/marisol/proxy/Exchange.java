@@ -40,6 +40,9 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
    */
   private static final long ABANDONED_NANOS = SECONDS.toNanos(5);
 
+  /** A request that timed out after 1 s at its upstream is taken to need this many more seconds. */
+  private static final int TIMED_OUT_WORK_FACTOR = 5;
+
   private final ProxyLoop loop;
   private final ProxyControls controls;
   private final ClientRequest request;
@@ -246,7 +249,7 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     }
     client = null;
     progressNanos = loop.getCoarseNanos();
-    if (call == null || !call.hasStream() || isUploading()) {
+    if (call == null || isUploading()) {
       end();
     } else if (hasResponseBegun) {
       call.setReading(true);
@@ -255,24 +258,35 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
       end();
     } else {
       isCancelled = context.deadline().getElapsedNanos() < loop.healthyLatencyNanos;
-      call.forwardDisconnect();
+      if (call.hasStream()) {
+        call.forwardDisconnect();
+      } else {
+        endAbandoned(); // It was still waiting for a connection.
+      }
+    }
+  }
+
+  private void endAbandoned() {
+    if (isCancelled) {
+      end();
+    } else {
+      endAsTimeout();
     }
   }
 
   /**
    * Called if the upstream's stream ends without a response after the client has left. Node.js and
-   * others keep working all the same, and never report the end of that. The work is taken to last
-   * as long again as it has, but a cancelled request must not become overdue by that estimate.
+   * others keep working all the same, and never report the end of that, so it is estimated from the
+   * time that the upstream has had. A cancelled request must not become overdue by its estimate.
    */
   void onAbandonedStreamEnd() {
+    long upstreamNanos = NanoClock.SYSTEM.nanoTime() - admissionNanos;
     long remainingNanos =
-        Math.min(
-            NanoClock.SYSTEM.nanoTime() - admissionNanos,
-            isCancelled
-                ? loop.healthyLatencyNanos - context.deadline().getElapsedNanos()
-                : ABANDONED_NANOS);
-    loop.eventLoop.schedule(
-        isCancelled ? (Runnable) this::end : this::endAsTimeout, remainingNanos, NANOSECONDS);
+        isCancelled
+            ? Math.min(
+                upstreamNanos, loop.healthyLatencyNanos - context.deadline().getElapsedNanos())
+            : Math.min(TIMED_OUT_WORK_FACTOR * upstreamNanos, ABANDONED_NANOS);
+    loop.eventLoop.schedule(this::endAbandoned, remainingNanos, NANOSECONDS);
   }
 
   @Override

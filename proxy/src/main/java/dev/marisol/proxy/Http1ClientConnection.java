@@ -391,7 +391,6 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     writer.writeHead(response);
     writer.flushNow();
     loop.removeMember(member);
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     Tunnel.joinChannels(channel, upstream, loop);
   }
 

@@ -75,20 +75,27 @@ final class Http2Pool {
     channel.addListener(
         unused -> {
           if (channel.isSuccess()) {
-            Http2UpstreamConnection.install(channel.getNow(), loop, upstream, this::endConnect);
+            Http2UpstreamConnection.install(channel.getNow(), loop, upstream, this::endHandshake);
           } else {
-            endConnect(null);
+            connectingCount--;
+            UpstreamPool.failWaiters(waiters);
           }
         });
   }
 
-  private void endConnect(@Nullable Http2UpstreamConnection connection) {
+  private void endHandshake(@Nullable Http2UpstreamConnection connection) {
     connectingCount--;
     if (connection != null) {
       connections.add(connection);
       serveWaiters();
-    } else {
+    } else if (!isOnlyUpstreamPaused()) {
       UpstreamPool.failWaiters(waiters);
     }
+  }
+
+  /** Such an upstream's kernel still accepts connections, and requests can only wait for it. */
+  private boolean isOnlyUpstreamPaused() {
+    return loop.controls.upstreams.size() == 1
+        && connections.stream().anyMatch(Http2UpstreamConnection::isUnresponsive);
   }
 }

@@ -267,7 +267,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     return streamCount < maxStreamCount
         && streamCount + resetCount < MAX_STREAM_COUNT
         && resetCount < MAX_RESET_COUNT
-        && liveness != Liveness.UNRESPONSIVE
+        && !isUnresponsive()
         && isOpenForStreams()
         && upstream.isCurrentAddress(hostAddress)
         && (!request.hasBody()
@@ -281,6 +281,10 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     ResponseStream stream = new ResponseStream(connection.local().incrementAndGetNextStreamId());
     stream.attachListener(listener);
     listener.onStreamOpened(stream, /* mayBeStale= */ false);
+  }
+
+  boolean isUnresponsive() {
+    return liveness == Liveness.UNRESPONSIVE && channel.isActive();
   }
 
   private void setLiveness(Liveness newValue) {

@@ -2,7 +2,9 @@ package dev.marisol.proxy;
 
 import static dev.marisol.proxy.Http2Frames.createFrame;
 import static dev.marisol.proxy.ProxyFixture.createCertificate;
+import static dev.marisol.proxy.ProxyFixture.readMetric;
 import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +22,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The way a connection closes must neither destroy a complete response nor complete another. */
@@ -74,6 +77,35 @@ class ClosingTest {
           .isInstanceOf(IOException.class)
           .hasMessageContaining("reset");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void deliversTheLastBytesOfAWebSocketToAClientThatStillSends(boolean usesTls, boolean isHalfClose)
+      throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    ProxyServer proxy = startProxy(usesTls, upstream);
+    try (RawConnection client = connect(proxy, usesTls)) {
+      client.writeGet("/", "Connection: Upgrade", "Upgrade: websocket");
+      RawConnection server = upstream.accept();
+      server.readHead();
+      server.writeLines("HTTP/1.1 101 Switching\nConnection: Upgrade\nUpgrade: websocket\n\n");
+      client.readHead();
+      String messages = "x".repeat(30_000);
+      server.writeText(messages).socket.shutdownOutput();
+      if (!isHalfClose) {
+        server.close();
+      }
+      Thread.sleep(200);
+
+      client.writeText("pong");
+      Thread.sleep(50);
+      assertThat(client.readUntilClosed().length()).isEqualTo(messages.length());
+      if (isHalfClose) {
+        assertThat(server.readText(4)).isEqualTo("pong");
+      }
+    }
+    waitUntil(() -> readMetric(proxy, "connections") == 0);
   }
 
   @ParameterizedTest

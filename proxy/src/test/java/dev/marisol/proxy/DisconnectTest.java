@@ -100,11 +100,11 @@ class DisconnectTest {
   void countsTheWorkOfAnUpstreamThatClosesAtTheDisconnectForSomeTimeLonger() throws Exception {
     ProxyServer proxy =
         fixture.startProxy(
-            options -> options.timeout = Duration.ofSeconds(1), upstream.getAddress());
+            options -> options.timeout = Duration.ofMillis(300), upstream.getAddress());
     RawConnection client = fixture.connect(proxy).writeGet("/");
     RawConnection server = upstream.accept();
     server.readHead();
-    Thread.sleep(1000);
+    Thread.sleep(300);
     client.close();
     server.readUntilClosed();
     long closeNanos = System.nanoTime();

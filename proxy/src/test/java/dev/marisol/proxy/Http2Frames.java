@@ -81,7 +81,11 @@ final class Http2Frames {
 
   /** Acts as a server that answers the head of each request with {@code status}. */
   static void serveRequests(RawConnection connection, int status) throws IOException {
-    startServer(connection);
+    answerRequests(startServer(connection), status);
+  }
+
+  /** As {@link #serveRequests}, after the prefaces. It ends only by an exception. */
+  static Void answerRequests(RawConnection connection, int status) throws IOException {
     while (true) {
       int streamId = readFrame(connection, Http2FrameTypes.HEADERS).streamId();
       connection.writeText(createHeaders(streamId, ":status=" + status, true));

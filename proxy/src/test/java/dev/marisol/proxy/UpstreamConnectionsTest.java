@@ -3,6 +3,7 @@ package dev.marisol.proxy;
 import static dev.marisol.proxy.Http2Frames.createFrame;
 import static dev.marisol.proxy.Http2Frames.createHeaders;
 import static dev.marisol.proxy.Http2Frames.readFrame;
+import static dev.marisol.proxy.ProxyFixture.readMetric;
 import static dev.marisol.proxy.ProxyFixture.runInBackground;
 import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -101,6 +103,51 @@ class UpstreamConnectionsTest {
     assertThat(fixture.connect(proxy).writeGet("/").readStatus()).isEqualTo(201);
     silent.writeText(createHeaders(id, ":status=200", true));
     assertThat(first.readStatus()).isEqualTo(200);
+  }
+
+  /** The mock closes the new connection where a paused server would let its handshake time out. */
+  @Test
+  void keepsARequestWaitingWhileTheOnlyHttp2UpstreamIsPaused() throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    ProxyServer proxy = startHttp2Proxy(upstream);
+    fixture.connect(proxy).writeGet("/");
+    RawConnection paused = Http2Frames.startServer(upstream.accept());
+    AtomicInteger connectionCount = new AtomicInteger();
+    upstream.serveConnections(server -> connectionCount.incrementAndGet());
+    AtomicReference<RawConnection> client = new AtomicReference<>();
+    waitUntil(
+        () -> {
+          client.set(fixture.connect(proxy).writeGet("/"));
+          Thread.sleep(200);
+          return connectionCount.get() > 0;
+        });
+
+    var unused = runInBackground(() -> Http2Frames.answerRequests(paused, 200));
+    assertThat(client.get().readStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void shedsWhileClientsTimeOutWaitingForAConnection() throws Exception {
+    ProxyServer proxy =
+        fixture.startProxy(
+            options -> {
+              options.usesHttp2 = true;
+              options.timeout = Duration.ofMillis(500);
+            },
+            fixture.createUpstream().getAddress());
+
+    waitUntil(
+        () -> {
+          List<RawConnection> clients = new ArrayList<>();
+          for (int index = 0; index < 50; index++) {
+            clients.add(fixture.connect(proxy).writeGet("/"));
+          }
+          Thread.sleep(450);
+          for (RawConnection client : clients) {
+            client.close();
+          }
+          return readMetric(proxy, "shed_total") > 0;
+        });
   }
 
   @ParameterizedTest
