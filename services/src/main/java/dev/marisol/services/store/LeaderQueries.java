@@ -102,6 +102,10 @@ final class LeaderQueries {
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ true);
+    if (request instanceof BookSeat booking && isStuck(booking, context.deadline())) {
+      responder.reply(Refusal.OUTCOME_UNKNOWN);
+      return;
+    }
     if (request instanceof BookSeat booking
         && openBookings.tryJoinBooking(
             booking,
@@ -110,6 +114,16 @@ final class LeaderQueries {
       return;
     }
     executeQuery(request, context, responder);
+  }
+
+  /**
+   * Returns whether a repeat of an open booking would wait in vain. A commit that is merely slow
+   * has made progress, so the open one must also have waited for longer than the repeat can.
+   */
+  private boolean isStuck(BookSeat booking, Deadline deadline) {
+    long remainingNanos = Math.max(0, deadline.getRemainingNanos());
+    return predictCommitNanos() > remainingNanos
+        && openBookings.isOpenSince(booking, queryLoop.nanoTime() - remainingNanos);
   }
 
   private void executeQuery(RiderRequest request, RequestContext context, Responder responder) {
@@ -317,7 +331,7 @@ final class LeaderQueries {
       if (request instanceof BookSeat booking
           && !isAnswered
           && controls.get().coalescesBookings()) {
-        responder = openBookings.openBooking(booking, responder);
+        responder = openBookings.openBooking(booking, queryLoop.nanoTime(), responder);
       }
     }
 

@@ -32,10 +32,16 @@ final class OpenBookings {
     return open != null;
   }
 
+  /** Returns whether an equal booking is open, and has been since before {@code nanoTime}. */
+  boolean isOpenSince(BookSeat booking, long nanoTime) {
+    OpenBooking open = bookings.get(booking.withRequestId(BookSeat.NO_REQUEST_ID));
+    return open != null && open.startNanos - nanoTime < 0;
+  }
+
   /** Returns the responder that must get the reply to {@code booking} in place of the given one. */
-  Responder openBooking(BookSeat booking, Responder responder) {
+  Responder openBooking(BookSeat booking, long nowNanos, Responder responder) {
     BookSeat key = booking.withRequestId(BookSeat.NO_REQUEST_ID);
-    OpenBooking open = new OpenBooking(key, booking.requestId(), responder);
+    OpenBooking open = new OpenBooking(key, booking.requestId(), nowNanos, responder);
     return bookings.putIfAbsent(key, open) == null ? open : responder;
   }
 
@@ -45,11 +51,13 @@ final class OpenBookings {
   private final class OpenBooking implements Responder {
     private final BookSeat key;
     private final long requestId;
+    private final long startNanos;
     private final Responder responder;
     private @Nullable Repeat latestRepeat;
 
-    OpenBooking(BookSeat key, long requestId, Responder responder) {
+    OpenBooking(BookSeat key, long requestId, long startNanos, Responder responder) {
       this.key = key;
+      this.startNanos = startNanos;
       this.requestId = requestId;
       this.responder = responder;
     }

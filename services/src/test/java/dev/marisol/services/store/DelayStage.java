@@ -9,15 +9,18 @@ import dev.marisol.services.settings.Operation;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** A stage with no workers: each request is queued for the service time. */
 final class DelayStage implements ServiceStage {
   private final EventLoop loop;
   private final LongSupplier delayNanos;
+  private final BooleanSupplier reportsWorkers;
   private final Map<Work, Timer> queuedWork = new LinkedHashMap<>();
 
-  DelayStage(EventLoop loop, LongSupplier delayNanos) {
+  DelayStage(EventLoop loop, LongSupplier delayNanos, BooleanSupplier reportsWorkers) {
+    this.reportsWorkers = reportsWorkers;
     this.loop = loop;
     this.delayNanos = delayNanos;
   }
@@ -40,6 +43,10 @@ final class DelayStage implements ServiceStage {
     Runnable serve =
         () -> {
           queuedWork.remove(work);
+          if (reportsWorkers.getAsBoolean()) {
+            work.onWorkerAcquired();
+            work.onWorkerReleased(delayNanos.getAsLong());
+          }
           work.onServed();
         };
     queuedWork.put(work, loop.schedule(delayNanos.getAsLong(), serve));

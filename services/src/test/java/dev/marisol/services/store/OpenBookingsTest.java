@@ -28,7 +28,8 @@ class OpenBookingsTest {
   /** Request 1 may have created the booking that the rider's hedge, request 2, then finds. */
   @Test
   void repeatOfAnotherRequestIsExecutedIfTheBookingExisted() {
-    Responder hedge = bookings.openBooking(BOOKING.withRequestId(2), replies::add);
+    Responder hedge =
+        bookings.openBooking(BOOKING.withRequestId(2), /* nowNanos= */ 0, replies::add);
     assertThat(tryJoinBooking(BOOKING.withRequestId(1))).isTrue();
     hedge.reply(new BookingResult(Status.EXISTING, 3, 42));
 
@@ -40,7 +41,8 @@ class OpenBookingsTest {
   @CsvSource({"1, 1, CREATED", "1, 2, EXISTING", "0, 0, EXISTING"})
   void repeatIsCreatedOnlyIfItBelongsToTheSameRequest(
       long firstId, long repeatId, Status expected) {
-    Responder first = bookings.openBooking(BOOKING.withRequestId(firstId), replies::add);
+    Responder first =
+        bookings.openBooking(BOOKING.withRequestId(firstId), /* nowNanos= */ 0, replies::add);
     assertThat(tryJoinBooking(BOOKING.withRequestId(repeatId))).isTrue();
     first.reply(new BookingResult(Status.CREATED, 3, 42));
 
@@ -51,7 +53,7 @@ class OpenBookingsTest {
 
   @Test
   void refusalReachesEveryRepeatAndEndsTheSharing() {
-    Responder first = bookings.openBooking(BOOKING, replies::add);
+    Responder first = bookings.openBooking(BOOKING, /* nowNanos= */ 0, replies::add);
     assertThat(tryJoinBooking(BOOKING)).isTrue();
     assertThat(tryJoinBooking(BOOKING)).isTrue();
     first.reply(Refusal.OUTCOME_UNKNOWN);
@@ -62,7 +64,7 @@ class OpenBookingsTest {
 
   @Test
   void reusedBookingIdWithOtherParametersIsExecutedByItself() {
-    bookings.openBooking(BOOKING, replies::add);
+    bookings.openBooking(BOOKING, /* nowNanos= */ 0, replies::add);
 
     assertThat(tryJoinBooking(new BookSeat(7, "id", 43, 3))).isFalse();
     assertThat(tryJoinBooking(new BookSeat(7, "id", 42, 4))).isFalse();

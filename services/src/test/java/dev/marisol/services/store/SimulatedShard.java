@@ -81,6 +81,7 @@ final class SimulatedShard {
   private long replyBytesPerSecond;
   private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
   private long riderTimeoutNanos;
+  private boolean reportsWorkers;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
   SimulatedShard(long seed, int replicaCount) {
@@ -249,6 +250,11 @@ final class SimulatedShard {
   void enableCoalescing() {
     hasCoalescing = true;
     Arrays.stream(members).forEach(member -> member.service.setControls(createControls()));
+  }
+
+  /** Tells each query that it has a worker, from which time a booking can be joined. */
+  void enableWorkers() {
+    reportsWorkers = true;
   }
 
   void transferLeadership(int leader, int successor) {
@@ -601,7 +607,7 @@ final class SimulatedShard {
               createControls(),
               getNodeIndex(replica),
               environment,
-              new DelayStage(process.loop(), () -> serviceTimeNanos),
+              new DelayStage(process.loop(), () -> serviceTimeNanos, () -> reportsWorkers),
               metrics,
               snapshotInterval,
               maxLedgerBytes);

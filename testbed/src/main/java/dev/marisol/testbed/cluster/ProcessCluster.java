@@ -67,6 +67,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final double bookingShare;
   private final boolean isRescued;
   private final StartLimiter restarts;
+  private final RetryingWriter clusterFile;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
   private final Map<Integer, CpuLimiter> limitersByNode = new HashMap<>();
   private final Map<Integer, SentMarks> sentMarksByNode = new HashMap<>();
@@ -96,6 +97,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     this.directory = directory;
     settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
+    clusterFile = new RetryingWriter(group, () -> this::writeClusterFile, error -> {});
     disks = new NodeDisks(directory);
     router = KeyRouter.createInitial(topology);
     preload = CompletableFuture.supplyAsync(() -> samplePreload(scenario, controls, layout));
@@ -431,10 +433,17 @@ public final class ProcessCluster implements ClusterControl, Closeable {
       onDone.run();
       return;
     }
-    runFileTask(
-        this::writeClusterFile,
-        error -> addFailure(node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error),
-        onDone);
+    var unused =
+        clusterFile
+            .requestWrite()
+            .thenAccept(
+                failure -> {
+                  failure.ifPresent(
+                      error ->
+                          addFailure(
+                              node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error));
+                  onDone.run();
+                });
   }
 
   /**

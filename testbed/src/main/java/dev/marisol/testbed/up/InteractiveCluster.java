@@ -320,13 +320,16 @@ public final class InteractiveCluster {
                 .thenComposeAsync(console::handleRequest, loop));
   }
 
-  /** Only one machine waits for the resizes, since other hosts may still be starting or be down. */
+  /**
+   * Waits for the gateways' resize, since clients read their addresses once. With several hosts the
+   * other tiers are resized meanwhile.
+   */
   private void restoreSizes(ProcessGroup group, ClusterConsole console, List<Tier> tiers)
       throws IOException, InterruptedException {
     group.runOnLoop(
         () -> {
           CompletableFuture<Void> resized = console.getScaling().startScaling(tiers);
-          return hosts == null ? resized : Futures.getCompleted();
+          return hosts == null || tiers.contains(Tier.GATEWAY) ? resized : Futures.getCompleted();
         });
   }
 

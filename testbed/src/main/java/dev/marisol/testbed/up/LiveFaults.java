@@ -1,6 +1,7 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
@@ -226,9 +227,16 @@ final class LiveFaults {
         .thenApply(checkTargets);
   }
 
-  /** The senders enforce a partition and the callers avoid a drained node, on whichever host. */
+  /**
+   * The senders enforce a partition and the callers avoid a drained node, on whichever host. Any
+   * host may become that of a replica, whose faults then go on unless they act on its process.
+   */
   private static boolean involvesAllHosts(Fault fault) {
-    return fault instanceof Fault.Partition || fault instanceof Fault.Drain;
+    return switch (fault.type()) {
+      case PARTITION, DRAIN -> true;
+      case KILL, RESTART, PAUSE -> false;
+      default -> fault.targets().stream().anyMatch(target -> target.tier() == Tier.STORE);
+    };
   }
 
   private void requireApplicable(FaultKeys request, NodeStates states) {

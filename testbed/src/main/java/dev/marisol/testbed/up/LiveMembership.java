@@ -3,7 +3,7 @@ package dev.marisol.testbed.up;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ProcessGroup;
-import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.cluster.RetryingWriter;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.up.HostMessage.TierRanges;
@@ -34,7 +34,7 @@ final class LiveMembership {
   /** Null on one machine. */
   private volatile @Nullable HostList hosts;
 
-  private CompletableFuture<Void> lastSave = Futures.getCompleted();
+  private final RetryingWriter file;
 
   /** {@code hosts} must include those of {@code saved}. */
   LiveMembership(
@@ -47,6 +47,11 @@ final class LiveMembership {
     this.hosts = hosts;
     this.group = group;
     this.out = out;
+    file =
+        new RetryingWriter(
+            group,
+            this::prepareWrite,
+            error -> out.printf("cannot update %s: %s%n", MembershipFile.FILE_NAME, error));
     saved.listChanges(topology).forEach(this::mergeChange);
   }
 
@@ -114,25 +119,19 @@ final class LiveMembership {
     return isAdopted;
   }
 
-  /** A failure is printed and ends nothing. The next start then has the previous membership. */
-  CompletableFuture<Void> saveMembership() {
+  /** Completes with the error of the first attempt, if it failed. Further ones then follow. */
+  CompletableFuture<Optional<IOException>> saveMembership() {
+    return file.requestWrite();
+  }
+
+  private ProcessGroup.BlockingTask prepareWrite() {
     MembershipFile contents =
         MembershipFile.create(
             hosts == null ? List.of() : hosts.listAddedEntries(), topology, listChanges());
-    lastSave =
-        lastSave.thenCompose(
-            previous ->
-                Futures.call(onSaved -> group.runBlocking(() -> writeFile(contents), onSaved)));
-    return lastSave;
-  }
-
-  private void writeFile(MembershipFile contents) {
-    try {
+    return () -> {
       group.getDirectory().requireAtPath();
       JsonFiles.replaceFile(
           group.getDirectory().getPath().resolve(MembershipFile.FILE_NAME), contents);
-    } catch (IOException failure) {
-      out.printf("cannot update %s: %s%n", MembershipFile.FILE_NAME, failure);
-    }
+    };
   }
 }

@@ -110,7 +110,17 @@ public final class LiveScaling implements Autoscaler.Resizer {
     List<Integer> previousMembers = listNodes(tier, getLatestChange(tier).ranges().listOwners());
     List<String> knownFailures = mergeStates(reports).failures();
     return setOwners(tier, owners)
-        .thenCompose(done -> quorum.otherHosts().refreshReports())
+        .thenCompose(done -> membership.saveMembership())
+        .thenCompose(
+            saveError -> {
+              if (saveError.isPresent()) {
+                throw new CompletionException(
+                    new IOException(
+                        "the %s tier was resized, but a restart undoes that until %s can be written: %s"
+                            .formatted(tierName, MembershipFile.FILE_NAME, saveError.get())));
+              }
+              return quorum.otherHosts().refreshReports();
+            })
         .thenApply(
             laterReports -> {
               NodeStates states = mergeStates(laterReports);

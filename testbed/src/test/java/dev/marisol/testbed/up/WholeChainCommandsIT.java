@@ -141,6 +141,52 @@ class WholeChainCommandsIT {
     assertThat(readHeadline(chain)).contains("gateway-1").doesNotContain("booking-1");
   }
 
+  @Test
+  void restartedHostListsOnlyTheGatewaysOfTheLatestResize() throws Exception {
+    startHosts(1);
+    getHost(0).runCommand(0, "scale", "gateway", "2");
+    processes.get(2).close();
+
+    startHost(2, 1).waitForOutput("Serving");
+
+    assertThat(readClusterFile(getHost(2)).gateways()).hasSize(2);
+  }
+
+  /** A directory in a file's place fails every write of it, as a full disk does. */
+  @Test
+  void resizeThatCannotBeSavedSaysSoAndIsSavedLater() throws Exception {
+    LiveChain chain = new LiveChain(root.resolve("chain"));
+    startUp("chain", 1).waitForOutput("Serving");
+    List<Path> files =
+        List.of(
+            chain.directory().resolve(ClusterFile.FILE_NAME),
+            chain.directory().resolve(MembershipFile.FILE_NAME));
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+      Files.createDirectories(file.resolve("entry"));
+    }
+
+    assertThat(chain.runCommand(3, "scale", "gateway", "2")).contains("membership.json");
+    for (Path file : files) {
+      Files.move(file, Files.createTempDirectory(root, "removed").resolve("directory"));
+    }
+
+    MarisolProcess.waitUntil("both files", () -> files.stream().allMatch(Files::isRegularFile));
+    assertThat(readClusterFile(chain).gateways()).hasSize(2);
+  }
+
+  /** Each host has a replica, and must know the faults of all three in case one moves to it. */
+  @Test
+  void faultOfAReplicaReachesEveryHost() throws Exception {
+    startHosts(1);
+    getHost(0).injectFault(0, "slowdown store-0-0 --factor 2 --duration 10m");
+
+    processes.get(0).close();
+
+    getHost(1).waitForStatus("host 0 \\S+ does not reply");
+    assertThat(getHost(1).getStatus()).contains("active faults: slowdown");
+  }
+
   private static String readHeadline(LiveChain host) throws IOException {
     URI dataUrl = URI.create(readClusterFile(host).pageUrl()).resolve("data.json");
     try (InputStream data = dataUrl.toURL().openStream()) {
@@ -176,18 +222,23 @@ class WholeChainCommandsIT {
 
   private void startHosts(int bookingNodeCount, String... options) throws Exception {
     for (int host = 0; host < HOST_COUNT; host++) {
-      startUp(
-          Integer.toString(host),
-          bookingNodeCount,
-          ArrayUtils.addAll(
-              options,
-              "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
-              "--host-index=" + host,
-              "--base-port=" + basePort));
+      startHost(host, bookingNodeCount, options);
     }
     for (MarisolProcess process : processes) {
       process.waitForOutput("Serving");
     }
+  }
+
+  private MarisolProcess startHost(int host, int bookingNodeCount, String... options)
+      throws IOException {
+    return startUp(
+        Integer.toString(host),
+        bookingNodeCount,
+        ArrayUtils.addAll(
+            options,
+            "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+            "--host-index=" + host,
+            "--base-port=" + basePort));
   }
 
   private MarisolProcess startUp(String name, int bookingNodeCount, String... options)

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
   private static final int SYNC_TO_PAUSE_RATIO = 32;
 
+  /** A sync that hung for an hour says nothing about the next one. */
+  private static final long MAX_PAUSE_NANOS = 10 * ReplicaTiming.TICK_NANOS;
+
   /** {@code onResult} gets the operation's result, {@link NotLeader} or an unknown outcome. */
   record Proposal(Object operation, Consumer<Object> onResult) {}
 
@@ -58,7 +61,7 @@ final class Proposals {
       heldProposals.addAll(batch);
     } else if (transfer.isInProgress() || context.countTicks(store.getLastSyncNanos()) > 0) {
       heldProposals.addAll(batch);
-      scheduleBatch(store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO);
+      scheduleBatch(getPauseNanos());
     } else if (batch.size() == 1) {
       appendProposal(batch.get(0));
       followers.onEntryAppended();
@@ -71,7 +74,7 @@ final class Proposals {
   /** Called when a leader has synced its log. */
   void onLogSynced() {
     if (context.countTicks(store.getLastSyncNanos()) > 0) {
-      long pauseNanos = store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO;
+      long pauseNanos = getPauseNanos();
       followers.holdEntries(2 * pauseNanos);
       // The pause of proposals that arrived just before the sync has passed during it.
       if (!heldProposals.isEmpty()) {
@@ -84,6 +87,10 @@ final class Proposals {
   void refuseProposals(NotLeader redirect) {
     heldProposals.forEach(proposal -> proposal.onResult().accept(redirect));
     heldProposals.clear();
+  }
+
+  private long getPauseNanos() {
+    return Math.min(MAX_PAUSE_NANOS, store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO);
   }
 
   private void scheduleBatch(long delayNanos) {
