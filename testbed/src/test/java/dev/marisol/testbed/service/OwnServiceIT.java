@@ -323,7 +323,7 @@ class OwnServiceIT {
   @Test
   void runsNoFurtherFaultOnTwoHostsAfterAFailedStop() throws Exception {
     runOnTwoHosts(
-        "--controls=off,on",
+        "--set=variants=[{name: first}, {name: second}]",
         "--set=faults.0.start=[sh, -c, 'echo start >>commands']",
         "--set=faults.0.stop=[sh, -c, 'exit 7']");
 
