@@ -12,6 +12,9 @@
 
 The watch also ends a run early if goodput is under 97% for 3 s. Extending that check too would end a run whose profile has a short spike long before the fault. So after the trigger's start, only the 10 s before the fault count.
 
+**Two mistakes of the first version,** which I found by reading the other users of the live counts. The chain's watchdog shares the count of early losses, and would have ended a valid run for the losses of its ramp; the later time now applies only to a service.
+A sweep's early stop would have taken a waiting room's polls for a collapse; it now leaves such runs alone, so they take their full time.
+
 **Cost.** A run whose ramp has already overloaded the service at its first fault exits 3, as the manual says. Leave out the fault to test the ramp alone.
 
 **Tests.** `ServiceHealthTest`, `runsNoFurtherFaultOnTwoHostsAfterAFailedStop` in `OwnServiceIT`, and `returnsWithTheLatestTicketAndKeepsItOnLaterSteps` in `JourneyEngineTest`.

@@ -9,8 +9,8 @@ package dev.marisol.testbed.load;
  * @param lostCount requests that can no longer be answered in time. As in the result, they include
  *     those that got a ticket of the waiting room
  * @param earlyPendingCount requests that are neither answered nor lost, and arrived over 1 s before
- *     the first fault
- * @param earlyLostCount lost requests that arrived over 1 s before the first fault
+ *     {@code Scenario.getHealthCheckTime}
+ * @param earlyLostCount lost requests that arrived over 1 s before that time
  */
 public record LoadCounts(
     long requestCount,

@@ -202,11 +202,11 @@ public record Scenario(
   }
 
   /**
-   * Returns when a user's service must be healthy: at its first fault, even if a rate profile has
-   * started the trigger earlier. Without a fault, that is the start of the trigger.
+   * Returns the time before which losses end a run as unhealthy. For a user's service that is its
+   * first fault, even if a rate profile has started the trigger earlier.
    */
   public Duration getHealthCheckTime() {
-    return faults.stream().map(Fault::at).min(Comparator.naturalOrder()).orElse(getTriggerStart());
+    return service == null || faults.isEmpty() ? getFirstFaultTime() : faults.get(0).at();
   }
 
   /** Returns the scheduled end of the trigger, or of a fault that outlasts an explicit one. */

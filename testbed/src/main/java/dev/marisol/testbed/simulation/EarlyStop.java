@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
@@ -51,10 +52,14 @@ public final class EarlyStop implements ProgressListener {
         profileEnd.compareTo(scenario.getTriggerEnd()) > 0 ? profileEnd : scenario.getTriggerEnd();
   }
 
-  /** An action or an autoscaler can still end a collapse that has settled. */
+  /**
+   * An action or an autoscaler can still end a collapse that has settled. While a waiting room
+   * empties, its polls keep goodput low without any collapse.
+   */
   public static boolean isApplicable(Scenario scenario, ControlSet controls) {
     return scenario.actions().isEmpty()
         && scenario.autoscalers().isEmpty()
+        && !controls.has(Control.WAITING_ROOM)
         && !controls.equals(ControlSet.RESCUE);
   }
 

@@ -268,6 +268,27 @@ class JourneyEngineTest {
         .isEqualTo(run.countCalls(0, Integer.MAX_VALUE, call -> !"second".equals(call.ticket())));
   }
 
+  /** The runner ends a run that has early losses. */
+  @Test
+  void countsNoLossOfAChainsRampAsEarly() throws IOException {
+    String yaml =
+        """
+        workload: {rate_profile: [{at: 0s, rate: 100}, {at: 3s, rate: 100}, {at: 4s, rate: 200}]}
+        rider: {retries: 0}
+        faults: [{at: 20s, type: restart, target: cache-0, duration: 1s}]
+        """;
+
+    Run run =
+        runLoad(
+            yaml,
+            8,
+            (call, handler) ->
+                handler.onReply(call.timeNanos() < 4 * SECOND ? createAnswer(call) : Refusal.SHED));
+
+    assertThat(run.counts().lostCount()).isPositive();
+    assertThat(run.counts().earlyLostCount()).isZero();
+  }
+
   @Test
   void leavesTheWaitingRoomRatherThanExceedMaxWait() throws IOException {
     Run run =

@@ -2,10 +2,13 @@ package dev.marisol.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.RunProgress;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,5 +34,14 @@ class StoreCollapseStopTest {
     }
 
     assertThat(stop.isStopRequested()).isEqualTo(expected);
+  }
+
+  @Test
+  void doesNotApplyToARunWithAWaitingRoom() {
+    Scenario scenario = ScenarioDocument.load("cache-restart").resolve();
+
+    assertThat(EarlyStop.isApplicable(scenario, ControlSet.ON)).isTrue();
+    assertThat(EarlyStop.isApplicable(scenario, ControlSet.parse("on-with-waiting-room")))
+        .isFalse();
   }
 }

@@ -109,6 +109,15 @@ final class Notes {
     }
   }
 
+  /** Refuses {@code note} if it has a word for a power of ten that no header could have. */
+  static void requireNoMagnitude(Cell note, Set<RateColumn.Scale> scales) {
+    if (MAGNITUDE
+        .matcher(String.join(" ", RateLabel.parseNote(note.text()).unknownWords()))
+        .find()) {
+      throw createError(note, "has an unknown unit or multiplier", scales);
+    }
+  }
+
   /** Refuses {@code note} if it seems to state a unit or a multiplier in unknown words. */
   static void requireNoScalePhrase(Cell note, Set<RateColumn.Scale> scales) {
     String text = removeTimeStamps(note);
@@ -116,9 +125,7 @@ final class Notes {
     // requireSameScale has compared a known unit or multiplier with that of the rates.
     String unknownText = String.join(" ", label.unknownWords());
     boolean hasKnownScale = label.multiplier() != 1 || !label.periods().isEmpty();
-    if (MAGNITUDE.matcher(unknownText).find()
-        || (!unknownText.isEmpty()
-            && SCALE_PHRASE.matcher(hasKnownScale ? unknownText : text).find())) {
+    if (!unknownText.isEmpty() && SCALE_PHRASE.matcher(hasKnownScale ? unknownText : text).find()) {
       throw createError(note, "has an unknown unit or multiplier", scales);
     }
   }

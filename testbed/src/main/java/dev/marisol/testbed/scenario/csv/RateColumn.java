@@ -150,7 +150,8 @@ record RateColumn(
     // A query defines its result, and its export has the tool's own labels around the series.
     if (findQueryUnit().isEmpty()) {
       Stream.concat(freeTexts.stream(), rowRemarks.stream())
-          .forEach(note -> Notes.requireNoScalePhrase(note, scales));
+          .forEach(note -> Notes.requireNoMagnitude(note, scales));
+      freeTexts.forEach(note -> Notes.requireNoScalePhrase(note, scales));
     }
   }
 

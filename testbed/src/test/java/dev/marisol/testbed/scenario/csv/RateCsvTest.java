@@ -329,8 +329,9 @@ class RateCsvTest {
   void skipsAColumnOfRemarksUnlessOneStatesAScale(String header) throws IOException {
     String format = "s,%s,Remarks\n0,900.5,TV spot 2 ends\n60,45200,%s\n";
 
-    assertThat(readText(format.formatted(header, "doors open for 5 minutes"), INFERRED))
-        .isEqualTo(EXPECTED_ROWS);
+    for (String remark : List.of("doors open for 5 minutes", "in progress")) {
+      assertThat(readText(format.formatted(header, remark), INFERRED)).isEqualTo(EXPECTED_ROWS);
+    }
     for (String remark : List.of("in thousands", "in lakh", "req/min")) {
       assertThatThrownBy(() -> readText(format.formatted(header, remark), INFERRED))
           .hasMessageContainingAll(remark, "rate_unit");
