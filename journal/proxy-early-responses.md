@@ -11,14 +11,14 @@
 **Cause.** An exchange ended with its response. The proxy then closed the upstream's side and discarded the client's input, whatever the status. Bytes that it had accepted and not yet
 written were dropped in the same way, even of a complete request. The third bug is separate: only a reset counted as an abrupt close.
 
-**Fix.** An exchange ends when both directions have. After a response below 400, it lasts until the socket has taken the body's last byte, even if the client has left by then.
+**Fix.** An exchange ends when both directions have. After a response below 400, it lasts until the socket has taken the body's last byte, even if the client has left by then, and a drain waits for that.
 If the upstream closes before that, the client's connection or stream fails, as it would directly. An error status, or RST_STREAM with `NO_ERROR`, declines the rest:
 an HTTP/1.1 client's is discarded, and an HTTP/2 client gets that reset once the response is written. Over TLS, a body without a length is complete only after `close_notify` (RFC 9112, 9.8).
 
 | option | why not |
 |---|---|
 | Hold the response's end until the upload is through | A client that waits for the response before it ends its stream would hang |
-| Take `Connection: close` on a 202 as declining the body | HTTP/1.0 servers say that and keep reading. Their death would again look like success |
+| Take `Connection: close` on a 202 as declining the body | HTTP/1.0 servers say that and keep reading. Their death would again look like success. Only a stated length of up to 64 KiB counts as declined at such a close: that fits a socket's buffer, so its client sees no error without a proxy either, and my first version failed servers that simply ignore a small body |
 | Continue only after a 2xx | A handler can redirect and still store the body |
 
 An HTTP/2 client may send END_STREAM some time after the last byte of its `Content-Length`. An upstream that answers and closes in between has the whole body, so that counts as sent.

@@ -68,6 +68,9 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   /** Whether the response's status is below 400, so that the upstream must get the whole body. */
   private boolean isAccepted;
 
+  /** Whether the client has left after the response began, so that only its upload may go on. */
+  private boolean isDetached;
+
   /** Whether the client left before a healthy upstream had to answer, which is no timeout. */
   private boolean isCancelled;
 
@@ -252,6 +255,8 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
     if (call == null || isUploading()) {
       end();
     } else if (hasResponseBegun) {
+      isDetached = true;
+      loop.detachedUploadCount.incrementAndGet();
       call.setReading(true);
       endAfterUpload();
     } else if (permit == null) {
@@ -459,6 +464,10 @@ final class Exchange extends LoopMember implements RequestHandler, StartQueue.En
   private void end() {
     client = null;
     loop.removeMember(this);
+    if (isDetached) {
+      isDetached = false;
+      loop.detachedUploadCount.decrementAndGet();
+    }
     if (decision != null) {
       decision.cancel(/* mayInterruptIfRunning= */ false);
     }

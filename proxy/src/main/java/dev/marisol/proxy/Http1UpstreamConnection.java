@@ -316,9 +316,21 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
   private void failStream() {
     UpstreamListener current = listener;
     abort();
-    if (current != null) {
+    if (current != null && isDeclined(current.getRequest())) {
+      current.onUploadEnd();
+    } else if (current != null) {
       current.onAbort();
     }
+  }
+
+  /**
+   * A server that needs no body may answer with {@code Connection: close}, and close (RFC 9112,
+   * 9.5). Without a proxy, that fails only an upload that does not fit the socket's buffer.
+   */
+  private boolean isDeclined(ClientRequest request) {
+    return isResponseComplete
+        && !isKeptAlive
+        && HttpUtil.getContentLength(request.head(), Long.MAX_VALUE) <= Limits.MAX_BUFFERED_BYTES;
   }
 
   private void leavePool() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,10 @@ final class ProxyLoop {
 
   final long idleTimeoutNanos;
   final RequestBody.CopyBudget copyBudget = new RequestBody.CopyBudget();
+
+  /** The acknowledged uploads that are still being sent, although their clients have left. */
+  final AtomicInteger detachedUploadCount = new AtomicInteger();
+
   private final SocketBudget sockets;
   private final StartQueue startQueue;
   private final List<UpstreamPool> pools;

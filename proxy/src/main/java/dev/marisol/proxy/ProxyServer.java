@@ -209,10 +209,15 @@ public final class ProxyServer implements AutoCloseable {
     for (ProxyLoop loop : loops.values()) {
       loop.eventLoop.submit(loop::beginDraining).await();
     }
-    while (throttle.getConnectionCount() > 0 && System.nanoTime() - endNanos < 0) {
+    while (hasWork() && System.nanoTime() - endNanos < 0) {
       Thread.sleep(DRAIN_POLL_MILLIS);
     }
     return throttle.getConnectionCount();
+  }
+
+  private boolean hasWork() {
+    return throttle.getConnectionCount() > 0
+        || loops.values().stream().anyMatch(loop -> loop.detachedUploadCount.get() > 0);
   }
 
   /** Closes every connection at once. */

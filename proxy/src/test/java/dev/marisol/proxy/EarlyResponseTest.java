@@ -1,16 +1,21 @@
 package dev.marisol.proxy;
 
+import static dev.marisol.proxy.ProxyFixture.readMetric;
 import static dev.marisol.proxy.ProxyFixture.runInBackground;
+import static dev.marisol.proxy.ProxyFixture.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.proxy.ProxyFixture.Hop;
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import dev.marisol.proxy.RawConnection.Head;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,50 @@ class EarlyResponseTest {
     server.close();
 
     assertThatThrownBy(() -> client.writeText(body)).isInstanceOf(SocketException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheClientOfASmallBodyThatTheUpstreamDeclinesByAnAnnouncedClose(Hop hop)
+      throws Exception {
+    upstream.serve((head, server) -> server.writeLines("HTTP/1.0 200 OK\n\nok").close());
+    RawConnection client = startUpload(hop, 4);
+    assertThat(client.readMessageBody()).isEqualTo("ok");
+    Thread.sleep(100);
+
+    assertThat(client.writeText("seat").writeGet("/next").readMessageBody()).isEqualTo("ok");
+  }
+
+  /** The upstream's initial window leaves the last frame in the proxy. */
+  @Test
+  void drainWaitsForAnAcknowledgedBodyWhoseClientHasLeft() throws Exception {
+    ProxyServer proxy =
+        fixture.startProxy(options -> options.usesHttp2 = true, upstream.getAddress());
+    String part = "x".repeat(Http2CodecUtil.DEFAULT_WINDOW_SIZE / 5);
+    RawConnection client =
+        Http2Frames.startClient(fixture.connect(proxy))
+            .writeText(
+                Http2Frames.createHeaders(
+                    1, ":scheme=http,:authority=a,:method=POST,:path=/", false))
+            .writeText(Http2Frames.createFrame(Http2FrameTypes.DATA, 0, 1, part).repeat(5));
+    RawConnection server = Http2Frames.startServer(upstream.accept());
+    int id = Http2Frames.readFrame(server, Http2FrameTypes.HEADERS).streamId();
+    Http2Frames.readData(server, Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+    server.writeText(Http2Frames.createHeaders(id, ":status=202", true));
+    Http2Frames.readFrame(client, Http2FrameTypes.HEADERS);
+    client
+        .writeText(Http2Frames.createFrame(Http2FrameTypes.DATA, Http2Frames.END_STREAM, 1, "end"))
+        .close();
+    waitUntil(() -> readMetric(proxy, "connections") == 0);
+
+    FutureTask<Integer> drain = runInBackground(() -> proxy.drain(Duration.ofSeconds(10)));
+    Thread.sleep(200);
+    assertThat(drain.isDone()).isFalse();
+    server.writeText(
+        Http2Frames.createFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 3)
+            + Http2Frames.createFrame(Http2FrameTypes.WINDOW_UPDATE, id, 3));
+    assertThat(Http2Frames.readData(server, 3)).isEqualTo("end");
+    assertThat(drain.get(5, SECONDS)).isZero();
   }
 
   @Test
