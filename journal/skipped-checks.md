@@ -14,5 +14,7 @@ A model tester found these, except where noted. Each run or command exited 0, or
 | A variant's `rider.retries` changed nothing, since every population had its own | Only `booking_share` had that rule | Exit 2, also for `--set` and for an axis of `sweep`. `rider.timeout` stays allowed, since it is also the gateways' deadline | `IneffectiveKeysTest` |
 | `near_cache.gateway_share` and `failover.gateway_cache` were accepted without effect. Known before | `edge-cache` had replaced them | Exit 2, with the replacement. A backup's scenario is not checked, so it still opens | The same |
 | `sweep` gave 16.5 requests/s as the safe load of a chain that was stable up to 400 | The lowest loads were `invalid`, and a stable range that reaches the axis's end was reported by its lower edge | On a load axis it is the upper edge. A first version then printed "over the whole range", which an existing test caught; `stable_from` states the lower edge | `SweepTest.safeLoadIsTheUpperEdgeIfOnlyTheLowestLoadsAreInvalid` |
+| `sweep --scale 0.2` gave a `low_loss_load` of 10,000 requests/s for `max_lost_requests: 150`, where the full chain lost 638 | Loads were converted to the scenario's units, and losses were not | Each count is multiplied by the ratio of the scales | `RunClassifierTest.appliesDefaultLossLimitOrThatOfExpect` |
+| `benchmark --from` showed a clean row for a run whose `verify` and limit had failed | It read only the promises, and always exited 0 | It combines the files' exit statuses, and lists each run's new key `unmet` | `VerdictCommandTest.benchmarkOfStoredResultsKeepsTheirExitStatusAndNamesWhatFailed` |
 
 **Cost.** None in time. Scenarios with the refused keys need them removed.

@@ -17,15 +17,12 @@ import org.apache.commons.io.file.PathUtils;
 
 /** One scenario, with its seed, under one control set. */
 public record BenchmarkRun(Scenario scenario, ControlSet controls) {
-  /** The output directory of a finished run, and the exit status that it would have on its own. */
-  public record Finished(Path directory, int exitStatus) {}
-
   /**
-   * Runs into a new output directory under {@code parent}.
+   * Runs into a new output directory under {@code parent}, and returns it.
    *
    * @param keepsHistory whether to keep the history and logs of a run whose exit status is 0
    */
-  public Finished execute(ChainRunner runner, Path parent, boolean keepsHistory)
+  public Path execute(ChainRunner runner, Path parent, boolean keepsHistory)
       throws IOException, InterruptedException {
     Path directory =
         OutputDirectory.createUnique(
@@ -42,6 +39,6 @@ public record BenchmarkRun(Scenario scenario, ControlSet controls) {
     if (exitStatus == ExitStatus.EXPECTED && !keepsHistory) {
       PathUtils.deleteDirectory(runDirectory);
     }
-    return new Finished(directory, exitStatus);
+    return directory;
   }
 }

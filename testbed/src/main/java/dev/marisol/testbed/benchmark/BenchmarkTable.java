@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -153,12 +154,17 @@ public final class BenchmarkTable {
   }
 
   private static String listUnkeptPromises(List<RunRecord> runs) {
-    return runs.stream()
-        .flatMap(run -> run.promises().entrySet().stream())
-        .filter(promise -> List.of("fail", "unknown").contains(promise.getValue()))
-        .map(
-            promise ->
-                promise.getKey() + (promise.getValue().equals("unknown") ? " (unknown)" : ""))
+    Stream<String> promises =
+        runs.stream()
+            .flatMap(run -> run.promises().entrySet().stream())
+            .filter(promise -> List.of("fail", "unknown").contains(promise.getValue()))
+            .map(
+                promise ->
+                    promise.getKey() + (promise.getValue().equals("unknown") ? " (unknown)" : ""));
+    Stream<String> expectations =
+        runs.stream()
+            .flatMap(run -> run.unmet().stream().filter(name -> !run.promises().containsKey(name)));
+    return Stream.concat(promises, expectations)
         .distinct()
         .sorted()
         .collect(Collectors.joining(", "));

@@ -81,6 +81,8 @@ public final class ResultReader {
         if (run instanceof ObjectNode entry) {
           KEYS_SINCE_0_3_0.forEach(key -> entry.putIfAbsent(key, entry.nullNode()));
           entry.put("omits_unanswered", version == 1 && entry.path("lost_requests").asLong(1) > 0);
+          entry.put("exit_status", root.path("exit_status").asInt());
+          entry.putIfAbsent("unmet", entry.arrayNode());
           if (version < 3) {
             subtractUnwelcomeLosses(entry);
           }

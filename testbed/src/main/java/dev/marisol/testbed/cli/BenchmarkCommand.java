@@ -85,8 +85,7 @@ final class BenchmarkCommand implements Callable<Integer> {
           .allMatch(spec.findOption("--from")::equals)) {
         throw new ParameterException(spec.commandLine(), "--from takes no other argument");
       }
-      printTable(resultDirectories);
-      return ExitStatus.EXPECTED;
+      return printTable(resultDirectories);
     }
     List<BenchmarkRun> runs = planRuns();
     ChainRunner runner =
@@ -107,7 +106,7 @@ final class BenchmarkCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf("%d runs, %d at a time. Output: %s%n", runs.size(), jobCount, directory);
-    List<BenchmarkRun.Finished> finishedRuns;
+    List<Path> finishedRuns;
     try (JobPool jobs = new JobPool(jobCount)) {
       finishedRuns =
           jobs.awaitResult(
@@ -116,10 +115,7 @@ final class BenchmarkCommand implements Callable<Integer> {
                       .map(run -> jobs.submitJob(() -> executeRun(run, runner, directory)))
                       .toList()));
     }
-    printTable(finishedRuns.stream().map(BenchmarkRun.Finished::directory).toList());
-    return finishedRuns.stream()
-        .map(BenchmarkRun.Finished::exitStatus)
-        .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
+    return printTable(finishedRuns);
   }
 
   private List<BenchmarkRun> planRuns() {
@@ -152,10 +148,10 @@ final class BenchmarkCommand implements Callable<Integer> {
     return sets.stream().map(controls -> new BenchmarkRun(scenario, controls)).toList();
   }
 
-  private BenchmarkRun.Finished executeRun(BenchmarkRun run, ChainRunner runner, Path parent)
+  private Path executeRun(BenchmarkRun run, ChainRunner runner, Path parent)
       throws IOException, InterruptedException {
-    BenchmarkRun.Finished finished = run.execute(runner, parent, keepsHistories);
-    RunRecord result = ResultReader.readRuns(List.of(finished.directory())).get(0);
+    Path finished = run.execute(runner, parent, keepsHistories);
+    RunRecord result = ResultReader.readRuns(List.of(finished)).get(0);
     spec.commandLine()
         .getOut()
         .printf(
@@ -170,11 +166,15 @@ final class BenchmarkCommand implements Callable<Integer> {
     return finished;
   }
 
-  private void printTable(List<Path> directories) throws IOException {
+  /** Returns the combined exit status of the results under {@code directories}. */
+  private int printTable(List<Path> directories) throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    String table = BenchmarkTable.formatTable(ResultReader.readRuns(directories));
+    List<RunRecord> runs = ResultReader.readRuns(directories);
     out.printf(
         "%nEach figure is the worst of the row's runs; p99 and CPU are from before the trigger.%n%n%s",
-        table);
+        BenchmarkTable.formatTable(runs));
+    return runs.stream()
+        .map(RunRecord::exitStatus)
+        .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
   }
 }

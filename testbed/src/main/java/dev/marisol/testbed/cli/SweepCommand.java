@@ -173,7 +173,13 @@ final class SweepCommand implements Callable<Integer> {
         "%s: simulating %s against %s at scale %s, %d at a time. Output: %s%n",
         scenario.name(), plan.x().key(), plan.y().key(), scenario.scale(), jobCount, directory);
 
-    PointClassifier simulation = new RunClassifier(runner, directory, !completesRuns);
+    double fullScale =
+        scenarioOptions.getOverrides().hasScale()
+            ? scenarioOptions.readFileScale()
+            : plan.document().resolve().scale();
+    PointClassifier simulation =
+        new RunClassifier(
+            runner, directory, !completesRuns, Math.max(1, fullScale / scenario.scale()));
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
       Sweep sweep =

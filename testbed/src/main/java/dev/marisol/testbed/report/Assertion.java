@@ -54,6 +54,14 @@ record Assertion(String name, Status status, String message, List<String> exampl
         .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
   }
 
+  /** Returns the names of all that gives the run an exit status other than 0. */
+  static List<String> listUnmetNames(RunResult result) {
+    return assessRun(result).stream()
+        .filter(assertion -> assertion.status().exitStatus != ExitStatus.EXPECTED)
+        .map(Assertion::name)
+        .toList();
+  }
+
   static List<Assertion> assessRun(RunResult result) {
     List<Assertion> assertions = new ArrayList<>(List.of(assessVerdict(result)));
     ExpectedLimit.listLimits(result).forEach(limit -> assertions.add(assessLimit(result, limit)));

@@ -18,18 +18,25 @@ public record ExpectedLimit(String name, double limit, double value) {
 
   /** Returns the limits that are set. */
   public static List<ExpectedLimit> listLimits(RunResult result) {
+    return listLimits(result, 1);
+  }
+
+  /** The same, with each count of the run multiplied by {@code countFactor}. */
+  public static List<ExpectedLimit> listLimits(RunResult result, double countFactor) {
     RunDescription.Limits limits = result.run().limits();
     return Stream.of(
             streamLimit(
                 "max_lost_requests",
                 limits.maxLostRequests(),
-                (double) result.countWelcomeLostRequests()),
+                countFactor * (double) result.countWelcomeLostRequests()),
             streamLimit(
                 MAX_LOST_BOOKINGS,
                 limits.maxLostBookings(),
-                (double) result.countWelcomeLostBookings()),
+                countFactor * (double) result.countWelcomeLostBookings()),
             streamLimit(
-                MAX_LOST_JOURNEYS, limits.maxLostJourneys(), (double) result.countLostJourneys()),
+                MAX_LOST_JOURNEYS,
+                limits.maxLostJourneys(),
+                countFactor * (double) result.countLostJourneys()),
             streamLimit(
                 "max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
             streamLimit(

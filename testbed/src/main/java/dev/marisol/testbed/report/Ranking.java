@@ -127,9 +127,7 @@ final class Ranking {
   private static Stream<String> streamUnmet(RunResult result) {
     boolean competes = result.verdict() == Verdict.RECOVERED && !result.run().isExternalService();
     return Stream.concat(
-            Assertion.assessRun(result).stream()
-                .filter(assertion -> assertion.status().exitStatus != 0)
-                .map(Assertion::name),
+            Assertion.listUnmetNames(result).stream(),
             Arrays.stream(Promise.values())
                 .filter(
                     promise ->

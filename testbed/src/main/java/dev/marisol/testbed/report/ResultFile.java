@@ -101,6 +101,7 @@ final class ResultFile {
     entry.put("max_amplification", result.amplification().checkedRatio());
     entry.put("advertised_capacity", Double.isNaN(capacity) ? null : Math.round(capacity));
     entry.put("promises", statuses);
+    entry.put("unmet", Assertion.listUnmetNames(result));
     entry.put("expected_verdict", result.run().expectedVerdict());
     entry.put("invalid_reasons", result.invalidReasons());
     entry.put("expected_limits", result.run().limits());

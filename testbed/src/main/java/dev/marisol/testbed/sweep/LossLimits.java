@@ -17,10 +17,11 @@ final class LossLimits {
     return (double) result.countWelcomeLostRequests() / result.countWelcomeRequests();
   }
 
-  static boolean isWithinLimits(RunResult result) {
+  /** The limits are those of the full chain, which loses {@code countFactor} times as much. */
+  static boolean isWithinLimits(RunResult result, double countFactor) {
     return (result.run().limits().maxLostRequests() != null
             || getLossRatio(result) < MAX_LOSS_RATIO)
-        && ExpectedLimit.listLimits(result).stream().allMatch(ExpectedLimit::isMet);
+        && ExpectedLimit.listLimits(result, countFactor).stream().allMatch(ExpectedLimit::isMet);
   }
 
   /** Returns a phrase that follows "it also". */

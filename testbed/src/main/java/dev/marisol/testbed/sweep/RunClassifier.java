@@ -22,9 +22,15 @@ import org.apache.commons.io.file.PathUtils;
  * invalid or violated a safety promise.
  *
  * @param stopsEarly whether to use {@link EarlyStop}, which only a simulated runner supports
+ * @param countFactor the lost requests, bookings or journeys of the full chain for each of a run,
+ *     which is above 1 if the runs are at a reduced scale
  */
-public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly)
+public record RunClassifier(
+    ChainRunner runner, Path outputDirectory, boolean stopsEarly, double countFactor)
     implements PointClassifier {
+  public RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly) {
+    this(runner, outputDirectory, stopsEarly, 1);
+  }
 
   @Override
   public Classification classifyPoint(Scenario scenario, ControlSet controls, boolean mayStopEarly)
@@ -82,6 +88,6 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
         LossLimits.getLossRatio(result),
         result.loss().slowLostRequests(),
         Double.isNaN(maxP99LatencyMs) ? null : maxP99LatencyMs,
-        region == Region.STABLE && LossLimits.isWithinLimits(result));
+        region == Region.STABLE && LossLimits.isWithinLimits(result, countFactor));
   }
 }

@@ -37,6 +37,8 @@ class BenchmarkTableTest {
         12.0,
         new RunRecord.PreTrigger(9.0, null),
         Map.of("durability", "pass", "recovery", recovered ? "pass" : "fail"),
+        List.of(),
+        0,
         false);
   }
 
@@ -77,7 +79,8 @@ class BenchmarkTableTest {
         Files.createDirectory(directory.resolve("later")).resolve("result.json"),
         """
         {"format_version": 2, "runs": [{%s, "controls": "a", "max_p99_latency_ms": 1.0E300},
-          {%1$s, "controls": "b", "max_p99_latency_ms": 70}]}
+          {%1$s, "controls": "b", "max_p99_latency_ms": 70},
+          {%1$s, "controls": "c", "populations": [{"unwelcome": true, "lost_requests": 7, "lost_bookings": 1}]}]}
         """
             .formatted(commonKeys));
 
@@ -89,7 +92,8 @@ class BenchmarkTableTest {
             "| surge\\: big store | simulated, 43 nodes, scale 1.0 | on | 1 |",
             "| on | 1 | 1 recovered | 9 | 1 | 4 | at least 81.5 |",
             "| a | 1 | 1 recovered | 9 | 1 | - | no answer |",
-            "| b | 1 | 1 recovered | 9 | 1 | - | 70.0 |");
+            "| b | 1 | 1 recovered | 9 | 1 | - | 70.0 |",
+            "| c | 1 | 1 recovered | 2 | 0 |");
   }
 
   @Test

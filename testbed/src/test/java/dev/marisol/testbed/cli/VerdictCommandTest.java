@@ -396,6 +396,23 @@ class VerdictCommandTest {
         .contains("\"lost bookings\",\"value\":\"" + healthy.get("lost_bookings") + '"');
   }
 
+  @Test
+  void benchmarkOfStoredResultsKeepsTheirExitStatusAndNamesWhatFailed() throws IOException {
+    String yaml =
+        """
+        duration: 1s
+        recovery_window: 1s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        workload: {rate: 100, booking_share: 0.1}
+        expect: {controls_on: {max_p99_latency_ms: 0.001}}
+        """;
+    assertThat(runScenario(yaml, "1", "on")).isOne();
+    terminal.getBuffer().setLength(0);
+
+    assertThat(runCommand("benchmark", "--from", directory.resolve("output").toString())).isOne();
+    assertThat(terminal.toString()).contains("| max_p99_latency_ms |");
+  }
+
   private JsonNode readFirstRun() throws IOException {
     return new ObjectMapper()
         .readTree(directory.resolve("output/result.json").toFile())

@@ -66,9 +66,10 @@ class RunClassifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"null, false", "5000, true", "500, false"})
+  @CsvSource({"null, 1, false", "5000, 1, true", "500, 1, false", "5000, 10, false"})
   void appliesDefaultLossLimitOrThatOfExpect(
-      String maxLostRequests, boolean expected, @TempDir Path directory) throws Exception {
+      String maxLostRequests, double countFactor, boolean expected, @TempDir Path directory)
+      throws Exception {
     Scenario scenario =
         ScenarioDocument.load("bronson-retries")
             .withAssignment("workload.rate=135")
@@ -76,7 +77,7 @@ class RunClassifierTest {
                 "expect={controls_off: {max_lost_requests: %s}}".formatted(maxLostRequests))
             .resolve();
     PointClassifier.Classification outcome =
-        new RunClassifier(new SimulatedRunner(), directory, true)
+        new RunClassifier(new SimulatedRunner(), directory, true, countFactor)
             .classifyPoint(scenario, ControlSet.OFF, true);
 
     assertThat(outcome.region()).isEqualTo(Region.STABLE);
