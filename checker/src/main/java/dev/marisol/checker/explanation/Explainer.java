@@ -5,9 +5,11 @@ import static dev.marisol.checker.result.Explanation.createStep;
 import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.OverloadCause;
+import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.traffic.KeyCounts;
 import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.RiderTraffic;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Explainer {
   private static final int MAX_TRIGGERS_NAMED = 3;
   private static final double MIN_SUSTAINING_REFUSED_SHARE = 0.5;
+
+  /** Beside another saturated tier, the store is named if it can cause this share of the losses. */
+  private static final double MIN_STORE_LOSS_SHARE = 0.25;
 
   /** The estimate leaves out the queries for a key whose fill is queued, so it gets a margin. */
   private static final double MIN_SLOW_REFILL_WINDOW_SHARE = 0.5;
@@ -104,15 +109,33 @@ public final class Explainer {
   private List<Resource> findBottlenecks(Interval last) {
     // Behind a node that is out of CPU, work is late even where nothing queues.
     boolean isOutOfCpu = resources.stream().anyMatch(resource -> resource.isOutOfCpu(last));
-    return Arrays.stream(RunDescription.Tier.values())
+    return Arrays.stream(Tier.values())
         .flatMap(
             tier ->
                 Resource.findBusiest(
                     resources.stream().filter(resource -> resource.tier() == tier).toList(), last)
                     .stream())
         .filter(resource -> isOutOfCpu ? resource.isSaturated(last) : resource.isOverloaded(last))
+        .filter(resource -> resource.tier() != Tier.STORE || canStoreCauseLosses(resource, last))
         .sorted(Comparator.comparingDouble(resource -> -resource.getUtilization(last)))
         .toList();
+  }
+
+  /**
+   * Returns whether a saturated {@code shard} can be why requests are lost. Controls keep a shard
+   * that is filling caches fully busy, although it answers in time. Then the store can lose only
+   * the queries that it does not serve, which may be few beside the losses of another tier.
+   */
+  private boolean canStoreCauseLosses(Resource shard, Interval last) {
+    double hitRatio = events.samples().getHitRatio(last);
+    double queryRate =
+        traffic.getBookings().requests().getRate(last)
+            + traffic.getReads().requests().getRate(last) * (hitRatio > 0 ? 1 - hitRatio : 1);
+    double servedRate = events.samples().getRate(Tier.STORE, SampledMetric.SERVED, last);
+    return shard.isServingAbandonedWork(last)
+        || queryRate - servedRate >= MIN_STORE_LOSS_SHARE * traffic.getRequests().getLostRate(last)
+        || resources.stream()
+            .noneMatch(other -> other.tier() != Tier.STORE && other.isSaturated(last));
   }
 
   /** A pool also fills behind an overloaded tier, so it is the bottleneck only without one. */
