@@ -4,7 +4,6 @@ import static dev.marisol.checker.verdict.RecoveryCheck.MIN_KIND_REQUEST_COUNT;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
-import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Population;
 import dev.marisol.checker.population.PopulationTraffic;
 import dev.marisol.checker.traffic.BinnedCounter;
@@ -57,11 +56,12 @@ final class SampleCheck {
   Optional<String> findProblem(PopulationTraffic traffic) {
     Population population = traffic.getPopulation();
     String name = "'" + population.name() + "'";
+    // Journeys that finish in the tail of the load count too.
     long completedCount =
         traffic
             .getJourneys()
             .getCompletions()
-            .sumInterval(new Interval(events.getTrigger().endNanos(), events.endNanos()));
+            .sumBins(BinnedCounter.toBin(events.getTrigger().endNanos()), Integer.MAX_VALUE);
     if (population.hasJourney() && completedCount < MIN_KIND_REQUEST_COUNT) {
       return Optional.of(
           "only %d journeys of %s finished after the trigger; raise their share or the duration"
