@@ -99,4 +99,4 @@ The next guess was that the first expiry shows how close the chain came, so that
 The two false passes lie in the middle of the true ones. A limit that catches both also refuses 18 of the 38 by utilization, or 21 by the queue, and would be fitted to two runs. A second TTL catches only one.
 A simulation could be repeated with a slower store, as it is with other CPU costs. That leaves real runs as they are and lowers every safe load, and was not built.
 
-So the bug is open. `RelapseTest.isNotRecoveredIfTheSecondExpiryCollapsesTheChain` is expected to fail.
+The run is now prolonged while the expiries cause bursts: see [run-until-settled.md](run-until-settled.md).

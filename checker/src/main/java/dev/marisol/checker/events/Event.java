@@ -216,7 +216,8 @@ public sealed interface Event {
   }
 
   /**
-   * Recorded once by each host. Absent before version 4 of the format.
+   * Recorded by each host at the start, and again whenever the run shows a longer delay. Absent
+   * before version 4 of the format.
    *
    * @param relapseDelayNanos how long after the start of the recovery window the expiry of refilled
    *     entries can still cause a relapse, or 0

@@ -145,7 +145,7 @@ public final class RecoveryCheck {
         .filter(scenario -> scenario.relapseDelayNanos() > 0)
         .map(scenario -> windowStartNanos + scenario.relapseDelayNanos())
         .filter(expiryNanos -> events.endNanos() < expiryNanos + RunEvents.PERIOD_NANOS / 2)
-        .findFirst()
+        .max(Long::compare)
         .map(
             expiryNanos ->
                 "the chain can relapse when the entries that it cached before the last change expire;"

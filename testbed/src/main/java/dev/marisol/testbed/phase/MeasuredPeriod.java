@@ -41,6 +41,7 @@ final class MeasuredPeriod {
   private final SystemUnderTest system;
   private final long originNanos;
   private final ProgressReporter progress;
+  private final RelapseMonitor relapses;
   private CompletableFuture<?> lastActionStart = Futures.getCompleted();
 
   MeasuredPeriod(
@@ -63,15 +64,22 @@ final class MeasuredPeriod {
                     + START_DELAY_NANOS
                     + LoadGenerator.getLeadIn(scenario).toNanos());
     progress = new ProgressReporter(scenario, context, system, listener);
+    relapses = new RelapseMonitor(scenario);
   }
 
   /** Completes with the end of the period on the loop's clock, once that time has come. */
   CompletableFuture<Long> run() {
     progress.start();
+    if (relapses.isActive()) {
+      context.recorder().addListener(relapses::addEvent);
+    }
     context.recorder().startRecording(originNanos);
     context
         .recorder()
-        .recordEvent(time -> RunDescriptions.describeScenario(time, scenario, controls));
+        .recordEvent(
+            time ->
+                RunDescriptions.describeScenario(
+                    time, scenario, controls, scenario.getRelapseDelay()));
     context.recorder().recordEvent(time -> RunDescriptions.describeWorkload(time, scenario));
     context.load().startMeasuring(originNanos);
     CompletableFuture<Duration> triggerEnd =
@@ -87,8 +95,10 @@ final class MeasuredPeriod {
             time ->
                 waitForOutages(time, scenario.getMeasuredDuration(time).plus(MAX_OUTAGE_DELAY), 0))
         .thenCompose(
-            windowStart -> {
-              Duration duration = scenario.getMeasuredDuration(windowStart);
+            windowStart ->
+                waitUntilSettled(windowStart, scenario.getMeasuredDuration(windowStart), 0))
+        .thenCompose(
+            duration -> {
               long endNanos = Math.max(originNanos + duration.toNanos(), context.loop().nanoTime());
               progress.stopAt(endNanos);
               return Futures.limitTime(
@@ -132,6 +142,48 @@ final class MeasuredPeriod {
                 time.compareTo(windowStart) > 0 && time.compareTo(latestStart) <= 0
                     ? waitForOutages(time, latestStart, attempt + 1)
                     : CompletableFuture.completedFuture(windowStart));
+  }
+
+  /**
+   * Completes with the length of the measured period: {@code duration}, or more while the chain
+   * shows that it can still relapse. The checker is told of a relapse that is too far off to wait
+   * for.
+   */
+  private CompletableFuture<Duration> waitUntilSettled(
+      Duration windowStart, Duration duration, int attempt) {
+    if (!relapses.isActive()) {
+      return CompletableFuture.completedFuture(duration);
+    }
+    Duration decisionTime = duration.minus(STOP_NOTICE);
+    Duration firstExpiryEnd = windowStart.plus(scenario.getRelapseDelay());
+    return sleepUntil(decisionTime)
+        .thenCompose(
+            due ->
+                context
+                    .hosts()
+                    .agreeOnMaximum(
+                        "relapse/" + attempt,
+                        Math.max(
+                            relapses.getEndOfStepsNanos(),
+                            relapses.findEndOfBurstsNanos(decisionTime.toNanos(), firstExpiryEnd))))
+        .thenCompose(
+            relapseNanos -> {
+              Duration required = Scenario.FINAL_PERIOD.plusNanos(relapseNanos);
+              if (required.compareTo(duration) <= 0) {
+                return CompletableFuture.completedFuture(duration);
+              }
+              Duration delay = Duration.ofNanos(relapseNanos).minus(windowStart);
+              context
+                  .recorder()
+                  .recordEvent(
+                      time -> RunDescriptions.describeScenario(time, scenario, controls, delay));
+              return required
+                          .minus(scenario.getMeasuredDuration(windowStart))
+                          .compareTo(Scenario.MAX_EXTENSION)
+                      > 0
+                  ? CompletableFuture.completedFuture(duration)
+                  : waitUntilSettled(windowStart, required, attempt + 1);
+            });
   }
 
   /** Completes with the end of the trigger or of the last action, whichever is later. */

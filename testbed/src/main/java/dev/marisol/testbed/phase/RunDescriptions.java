@@ -17,6 +17,7 @@ import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Trigger;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,7 +84,8 @@ public final class RunDescriptions {
   }
 
   /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */
-  static Event describeScenario(long timeNanos, Scenario scenario, ControlSet controls) {
+  static Event describeScenario(
+      long timeNanos, Scenario scenario, ControlSet controls, Duration relapseDelay) {
     List<Population> populations = scenario.workload().populations();
     List<Scenario.Rider> riders =
         populations.isEmpty()
@@ -91,7 +93,7 @@ public final class RunDescriptions {
             : populations.stream().map(Population::rider).toList();
     return new Event.ScenarioDescribed(
         timeNanos,
-        scenario.getRelapseDelay().toNanos(),
+        relapseDelay.toNanos(),
         riders.stream().mapToInt(rider -> rider.calls().retries()).max().orElseThrow(),
         riders.stream().anyMatch(Scenario.Rider::cooperative)
             && controls.hasCooperativeRiders()

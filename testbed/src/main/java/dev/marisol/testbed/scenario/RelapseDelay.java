@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * (also a released day's), and with a refill during which a fault holds back half of the traffic,
  * or after which a gateway, booking or cache node is killed.
  */
-final class RelapseDelay {
+public final class RelapseDelay {
   /** A rate of at least this share of the final rate counts as the final rate. */
   private static final double FINAL_RATE_SHARE = 0.95;
 
@@ -37,10 +37,9 @@ final class RelapseDelay {
   /**
    * Returns the time from the scheduled start of the recovery window until the last repetition, or
    * zero if the run has already survived a refill as hard as any repetition.
-   *
-   * @param minEnd the end of the run if it is not extended
    */
-  static Duration computeDelay(Scenario scenario, Duration minEnd) {
+  static Duration computeDelay(Scenario scenario) {
+    Duration minEnd = scenario.getUnextendedDuration();
     Duration lowRateEnd = findEndOfLowRate(scenario.workload().rateProfile(), minEnd);
     // A fault ends journeys or delays them, so the load differs for one journey's length after it.
     // That eases no refill, since its repetition would end journeys too.
@@ -48,13 +47,7 @@ final class RelapseDelay {
         scenario.faults().isEmpty() && lowRateEnd.isZero()
             ? Duration.ZERO
             : scenario.workload().getMaxJourneyDuration();
-    if (scenario.service() != null) {
-      return journeyLag;
-    }
-    if (lowRateEnd.isZero()
-        && scenario.actions().isEmpty()
-        && scenario.autoscalers().isEmpty()
-        && !hasEasedRefill(scenario)) {
+    if (!expectsExpiry(scenario)) {
       return journeyLag;
     }
     Duration windowStart = scenario.getRecoveryWindowStart(scenario.getTriggerEnd());
@@ -66,8 +59,18 @@ final class RelapseDelay {
         .plus(getMaxEntryLifetime(scenario));
   }
 
+  /** Returns whether the repetition of a refill can be harder than the refill itself. */
+  public static boolean expectsExpiry(Scenario scenario) {
+    return scenario.service() == null
+        && (!findEndOfLowRate(scenario.workload().rateProfile(), scenario.getUnextendedDuration())
+                .isZero()
+            || !scenario.actions().isEmpty()
+            || !scenario.autoscalers().isEmpty()
+            || hasEasedRefill(scenario));
+  }
+
   /** Returns how long after a change of the load an autoscaler can still add or remove nodes. */
-  private static Duration getMaxAutoscalerLag(Scenario scenario) {
+  public static Duration getMaxAutoscalerLag(Scenario scenario) {
     return scenario.autoscalers().stream()
         .flatMap(
             settings ->
@@ -170,7 +173,7 @@ final class RelapseDelay {
   }
 
   /** Returns the longest lifetime of the scenario and of the settings that its actions apply. */
-  private static Duration getMaxEntryLifetime(Scenario scenario) {
+  public static Duration getMaxEntryLifetime(Scenario scenario) {
     return Stream.concat(
             Stream.of(scenario),
             scenario.actions().stream()

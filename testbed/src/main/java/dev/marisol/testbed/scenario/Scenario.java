@@ -66,10 +66,10 @@ public record Scenario(
   private static final Duration IMPLICIT_TRIGGER_TIME = Duration.ofSeconds(10);
 
   /** The period after the recovery window over which the final state is measured. */
-  private static final Duration FINAL_PERIOD = Duration.ofSeconds(10);
+  public static final Duration FINAL_PERIOD = Duration.ofSeconds(10);
 
   /** A run is not prolonged by more than this. It is invalid if it would then be recovered. */
-  private static final Duration MAX_EXTENSION = Duration.ofMinutes(15);
+  public static final Duration MAX_EXTENSION = Duration.ofMinutes(15);
 
   /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
   private static final int EXPECTED_SAMPLE_SIZE = 20;
@@ -277,7 +277,12 @@ public record Scenario(
 
   /** Returns how long after the start of the recovery window the chain can still relapse. */
   public Duration getRelapseDelay() {
-    return RelapseDelay.computeDelay(this, getMinDuration(getRecoveryWindowStart(getTriggerEnd())));
+    return RelapseDelay.computeDelay(this);
+  }
+
+  /** Returns the scheduled measured period before any extension for a relapse or a sample. */
+  Duration getUnextendedDuration() {
+    return getMinDuration(getRecoveryWindowStart(getTriggerEnd()));
   }
 
   /** Returns the key of {@link #expectations} that applies to a run with {@code controls}. */

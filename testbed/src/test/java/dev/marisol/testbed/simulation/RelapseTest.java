@@ -2,6 +2,7 @@ package dev.marisol.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.Scenario;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SlowSimulation
 class RelapseTest {
@@ -111,9 +111,6 @@ class RelapseTest {
 
   /** The day's entries expire at about 28 s, which the chain survives, and at about 53 s. */
   @Test
-  @ExpectedToFail(
-      value = "The first expiry looks the same in chains that survive the later ones",
-      withExceptions = AssertionError.class)
   void isNotRecoveredIfTheSecondExpiryCollapsesTheChain(@TempDir Path directory) throws Exception {
     ScenarioDocument document =
         ScenarioDocument.parse(
@@ -130,8 +127,34 @@ class RelapseTest {
             """,
             "test");
 
-    assertThat(recoversWithoutControls(document, directory))
-        .isEqualTo(recoversWithoutControls(document.withAssignment("duration=60s"), directory));
+    assertThat(recoversWithoutControls(document, directory)).isFalse();
+  }
+
+  /** The tier shrinks from 8 nodes to 5, 4 and 3. Only the last step evicts too many keys. */
+  @Test
+  void isNotRecoveredIfALaterStepOfAnAutoscalerCollapsesTheChain(@TempDir Path directory)
+      throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 8, store_shards: 1, replicas: 1}
+            inventory: {trains: 60, days: 20}
+            workload: {rate: 1000, train_skew: 0, day_skew: 0}
+            cache: {ttl: 8s, max_entries: 200}
+            store: {capacity: 500}
+            duration: 1s
+            recovery_window: 2s
+            trigger: {at: 3s, duration: 1s}
+            autoscaler:
+              cache: {target_utilization: 0.08, min_count: 1, max_count: 8, interval: 2s, start_delay: 1s, scale_in_delay: 14s}
+            """,
+            "test");
+
+    RunResult result =
+        SmallScenarios.simulateAndCheck(document.resolve(), "off", directory, SimulationHooks.NONE);
+
+    assertThat(result.timeline().get(37).get(Figure.GOODPUT)).isGreaterThan(0.99);
+    assertThat(result.verdict()).isIn(Verdict.COLLAPSED, Verdict.DEGRADED);
   }
 
   private static boolean recoversWithoutControls(ScenarioDocument document, Path parentDirectory)
