@@ -20,6 +20,7 @@ A journey that is unfinished when the tail ends is lost. The event log is at ver
 | Judge only up to one timeout before the end | It takes the period after the recovery window away, which is only 10 s |
 | Judge journeys by their end | Those that end after the window began before it, and met the trigger |
 | A fixed tail of the longest possible journey | 200 steps with a timeout of 30 s would add 100 minutes to a run whose journeys take a second. That time is only the tail's limit |
+| End the tail of a collapse after one timeout, when every measured request is lost or answered | Built first. But late answers decide between `degraded` and `collapsed`, and a later attempt could still be answered because the load had stopped |
 | Count the tail's requests in the totals | The totals would differ between control sets, since the tail's length does |
 
 **Cost.** A collapse takes one `rider.timeout` longer, and a run with journeys about one journey.

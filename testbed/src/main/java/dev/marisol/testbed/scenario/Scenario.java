@@ -265,14 +265,17 @@ public record Scenario(
   }
 
   /**
-   * Returns the longest time for which the load goes on after the measured period. Every request
-   * and journey of that period that has not ended by then is lost.
+   * Returns the longest time for which the load goes on after the measured period. It allows for
+   * every timely journey, and for every attempt of a judged request, since late answers decide
+   * between {@code degraded} and {@code collapsed}.
    */
   public Duration getMaxLoadTail() {
-    return workload.populations().stream()
-        .map(Population::getMaxTimelyDuration)
+    return Stream.concat(
+            workload.populations().stream().map(Population::getMaxTimelyDuration),
+            JudgedTraffic.listPopulations(this).stream()
+                .map(population -> population.rider().calls().getMaxDuration()))
         .max(Comparator.naturalOrder())
-        .orElse(rider.calls().timeout());
+        .orElse(rider.calls().getMaxDuration());
   }
 
   /** Returns how long after the start of the recovery window the chain can still relapse. */

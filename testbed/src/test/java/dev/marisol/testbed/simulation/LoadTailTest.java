@@ -1,5 +1,10 @@
 package dev.marisol.testbed.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.marisol.checker.events.EventLog;
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.verdict.RunEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
@@ -50,8 +55,28 @@ class LoadTailTest {
         .isEqualTo(simulate(RETRY_COLLAPSE, "on").loss().requestCount());
   }
 
-  @Test
-  void followsEveryJourneyToItsEnd() throws Exception {
+  /** In the collapse, each of a request's four attempts takes its whole timeout of 1 s. */
+  @ParameterizedTest
+  @CsvSource({"on, 0, 0.05", "off, 3.9, 4.05"})
+  void tailLastsUntilTheLastAttemptOfAMeasuredRequest(
+      String controls, double minSeconds, double maxSeconds) throws Exception {
+    String keys =
+        """
+        workload: {rate: 100, booking_share: 1}
+        gateway: {timeout: 2s}
+        store: {capacity: 200}
+        recovery_window: 2s
+        faults: [{at: 2s, type: slowdown, target: store, factor: 20, duration: 2s}]
+        """;
+    SmallScenarios.simulateAndCheck(
+        ScenarioDocument.parse(CHAIN + keys, "test").resolve(), controls, directory, SimulationHooks.NONE);
+
+    RunEvents events = RunEvents.readLogs(EventLog.findLogs(directory));
+    long stopNanos = events.findEvents(Event.LoadStopped.class).get(0).timeNanos();
+    assertThat((double) (stopNanos - events.endNanos()) / 1e9).isBetween(minSeconds, maxSeconds);
+  }
+
+  @Test void followsEveryJourneyToItsEnd() throws Exception {
     RunResult result =
         simulate(
             """
