@@ -16,5 +16,8 @@ A model tester found these, except where noted. Each run or command exited 0, or
 | `sweep` gave 16.5 requests/s as the safe load of a chain that was stable up to 400 | The lowest loads were `invalid`, and a stable range that reaches the axis's end was reported by its lower edge | On a load axis it is the upper edge. A first version then printed "over the whole range", which an existing test caught; `stable_from` states the lower edge | `SweepTest.safeLoadIsTheUpperEdgeIfOnlyTheLowestLoadsAreInvalid` |
 | `sweep --scale 0.2` gave a `low_loss_load` of 10,000 requests/s for `max_lost_requests: 150`, where the full chain lost 638 | Loads were converted to the scenario's units, and losses were not | Each count is multiplied by the ratio of the scales | `RunClassifierTest.appliesDefaultLossLimitOrThatOfExpect` |
 | `benchmark --from` showed a clean row for a run whose `verify` and limit had failed | It read only the promises, and always exited 0 | It combines the files' exit statuses, and lists each run's new key `unmet` | `VerdictCommandTest.benchmarkOfStoredResultsKeepsTheirExitStatusAndNamesWhatFailed` |
+| `sweep` passed runs whose `durability` was `unknown` | It counted only violations | They are counted and kept, and it exits 3 | `VerdictCommandTest.sweepDoesNotPassWhileASafetyPromiseIsUnknown` |
+| From reading: `--confirm` passed if a point below the safe load failed both simulated and for real | It only compared the two | A real failure at a load that the map calls safe exits 1 | `SweepTest.realFailureBelowTheSafeLoadRefutesTheMap` |
+| From reading: `check --output` of a damaged record exited 3, and left an earlier passing `junit.xml` | It archived only after reading | The earlier report is archived then too | `VerdictCommandTest.checkOfADamagedRecordLeavesNoEarlierReportInItsOutput` |
 
 **Cost.** None in time. Scenarios with the refused keys need them removed.

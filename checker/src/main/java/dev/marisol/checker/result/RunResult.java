@@ -122,9 +122,16 @@ public record RunResult(
   }
 
   public boolean violatesSafety() {
+    return hasSafetyStatus(PromiseStatus.FAIL);
+  }
+
+  public boolean hasUnknownSafety() {
+    return hasSafetyStatus(PromiseStatus.UNKNOWN);
+  }
+
+  private boolean hasSafetyStatus(PromiseStatus status) {
     return promises.entrySet().stream()
-        .anyMatch(
-            entry -> entry.getKey().isSafety() && entry.getValue().status() == PromiseStatus.FAIL);
+        .anyMatch(entry -> entry.getKey().isSafety() && entry.getValue().status() == status);
   }
 
   /** The figures of the 10 s before the trigger, of the trigger, and of the last 10 s. */

@@ -197,8 +197,10 @@ final class SweepCommand implements Callable<Integer> {
             new RunClassifier(new ProcessRunner(), directory, false));
     int status = confirmPoints(map, confirmer, directory);
     out.println("Map: " + directory.resolve(MapFiles.HTML_FILE));
+    VulnerabilityMap.RunCounts counts = map.runCounts();
     return ExitStatus.combine(
-        status, getStatus(map.runCounts().violatedSafety() > 0, map.runCounts().invalid() > 0));
+        status,
+        getStatus(counts.violatedSafety() > 0, counts.invalid() + counts.unknownSafety() > 0));
   }
 
   private SweepPlan createPlan(ScenarioDocument document) {
@@ -264,9 +266,8 @@ final class SweepCommand implements Callable<Integer> {
       confirmations.add(result);
       MapFiles.writeFiles(map.withConfirmations(confirmations), directory);
       out.println("  " + new MapSummary(map).describeConfirmation(result));
-      boolean invalid = result.real() == Region.INVALID;
-      boolean disagrees = !invalid && !result.simulated().agreesWith(result.real());
-      status = ExitStatus.combine(status, getStatus(result.violatedSafety() || disagrees, invalid));
+      boolean violated = result.violatedSafety() || map.isRefutedBy(result);
+      status = ExitStatus.combine(status, getStatus(violated, result.real() == Region.INVALID));
     }
     return status;
   }

@@ -2,6 +2,7 @@ package dev.marisol.testbed.report;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.RunNotFoundException;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.load.ServiceMonitor;
@@ -146,7 +147,21 @@ public final class ResultCommands {
    */
   public static int checkDirectories(
       List<Path> directories, @Nullable Path outputDirectory, PrintWriter out) throws IOException {
-    return reportWithTimelines(checkRuns(directories), outputDirectory, out);
+    List<LabelledRun> runs;
+    try {
+      runs = checkRuns(directories);
+    } catch (HistoryFormatException damage) {
+      // A CI server would publish the earlier junit.xml as the result of this check.
+      if (outputDirectory != null
+          && Files.exists(outputDirectory)
+          && !(damage instanceof RunNotFoundException)) {
+        try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory)) {
+          directory.archiveReport();
+        }
+      }
+      throw damage;
+    }
+    return reportWithTimelines(runs, outputDirectory, out);
   }
 
   /**

@@ -63,7 +63,11 @@ public record MapSummary(VulnerabilityMap map) {
         + " Of %d runs, %d stopped early and were not checked for safety, %d were invalid and %d"
             .formatted(
                 counts.total(), counts.stoppedEarly(), counts.invalid(), counts.violatedSafety())
-        + " violated a safety promise. Every stated boundary rests on complete runs.";
+        + " violated a safety promise."
+        + (counts.unknownSafety() == 0
+            ? ""
+            : " In %d, a safety promise is unknown.".formatted(counts.unknownSafety()))
+        + " Every stated boundary rests on complete runs.";
   }
 
   /** States each panel's boundary along {@code x}, for the scenario's own trigger. */

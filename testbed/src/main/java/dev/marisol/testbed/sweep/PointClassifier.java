@@ -14,6 +14,7 @@ public interface PointClassifier {
    *
    * @param stoppedEarly whether the run ended before the checker could check it
    * @param violatedSafety whether the checker found a safety promise violated
+   * @param unknownSafety whether it could not decide one
    * @param lossRatio the lost share of the requests; NaN if the run stopped early
    * @param slowLostRequests as in {@code result.json}; null if the run stopped early
    * @param maxP99LatencyMs as in {@code result.json}; null if it stopped early or answered nothing
@@ -23,6 +24,7 @@ public interface PointClassifier {
       Region region,
       boolean stoppedEarly,
       boolean violatedSafety,
+      boolean unknownSafety,
       double lossRatio,
       @Nullable Long slowLostRequests,
       @Nullable Double maxP99LatencyMs,

@@ -19,7 +19,7 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * Classifies a point by running it. The run's files stay in {@code outputDirectory} only if it is
- * invalid or violated a safety promise.
+ * invalid, or a safety promise is violated or unknown.
  *
  * @param stopsEarly whether to use {@link EarlyStop}, which only a simulated runner supports
  * @param countFactor the lost requests, bookings or journeys of the full chain for each of a run,
@@ -54,9 +54,12 @@ public record RunClassifier(
                     finding == EarlyStop.Finding.COLLAPSED ? Region.VULNERABLE : Region.OVERLOADED);
     Classification outcome =
         earlyRegion.isPresent()
-            ? new Classification(earlyRegion.get(), true, false, Double.NaN, null, null, false)
+            ? new Classification(
+                earlyRegion.get(), true, false, false, Double.NaN, null, null, false)
             : classifyResult(RunChecker.checkRun(List.of(runDirectory)));
-    if (outcome.region() != Region.INVALID && !outcome.violatedSafety()) {
+    if (outcome.region() != Region.INVALID
+        && !outcome.violatedSafety()
+        && !outcome.unknownSafety()) {
       PathUtils.deleteDirectory(directory);
     }
     return outcome;
@@ -85,6 +88,7 @@ public record RunClassifier(
         region,
         false,
         result.violatesSafety(),
+        result.hasUnknownSafety(),
         LossLimits.getLossRatio(result),
         result.loss().slowLostRequests(),
         Double.isNaN(maxP99LatencyMs) ? null : maxP99LatencyMs,

@@ -99,10 +99,27 @@ final class RandomFaultsMain {
     for (Promise promise : Promise.values()) {
       boolean isRequired =
           promise.isSafety() || (promise == Promise.AMPLIFICATION && requiresAmplification);
-      if (isRequired && result.getPromise(promise).status() != PromiseStatus.PASS) {
+      if (isRequired && !isKept(result, promise)) {
         return Optional.of(promise + ": " + result.getPromise(promise));
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * A drawn fault may name a node that a drawn resize has removed. That makes the run invalid and
+   * its {@code amplification} unknown, but the summary of a check that passed follows unchanged.
+   */
+  private static boolean isKept(RunResult result, Promise promise) {
+    boolean lacksOnlyTargets =
+        !result.invalidReasons().isEmpty()
+            && result.invalidReasons().stream()
+                .allMatch(reason -> reason.endsWith("had no process"));
+    return lacksOnlyTargets && !promise.isSafety()
+        ? result
+            .getPromise(promise)
+            .summary()
+            .startsWith("The run is invalid. The worst 10 s window")
+        : result.getPromise(promise).status() == PromiseStatus.PASS;
   }
 }

@@ -413,6 +413,45 @@ class VerdictCommandTest {
     assertThat(terminal.toString()).contains("| max_p99_latency_ms |");
   }
 
+  @Test
+  void sweepDoesNotPassWhileASafetyPromiseIsUnknown() throws IOException {
+    String yaml =
+        """
+        duration: 1s
+        recovery_window: 1s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 10, days: 10}
+        workload: {rate: 50, booking_share: 0.2}
+        faults: [{at: 2s, type: kill, target: gateway}]
+        """;
+
+    int exitStatus =
+        runCommand(
+            "sweep",
+            writeScenario(yaml),
+            "--x=booking.retries=0..1",
+            "--y=gateway.retries=2..3",
+            "--rows=0",
+            "--seeds=1",
+            "--controls=on",
+            "--no-early-stop",
+            "--output=" + directory.resolve("map"));
+
+    assertThat(exitStatus).as(terminal.toString()).isEqualTo(3);
+    assertThat(terminal.toString()).contains("0 were invalid", "a safety promise is unknown");
+  }
+
+  @Test
+  void checkOfADamagedRecordLeavesNoEarlierReportInItsOutput() throws IOException {
+    Path run = Files.createDirectories(directory.resolve("run"));
+    Files.writeString(run.resolve("events-0.jsonl"), "{");
+    Path output = Files.createDirectory(directory.resolve("output"));
+    Files.writeString(output.resolve("junit.xml"), "<testsuites/>");
+
+    assertThat(runCommand("check", run.toString(), "--output=" + output)).isEqualTo(3);
+    assertThat(output.resolve("junit.xml")).doesNotExist();
+  }
+
   private JsonNode readFirstRun() throws IOException {
     return new ObjectMapper()
         .readTree(directory.resolve("output/result.json").toFile())

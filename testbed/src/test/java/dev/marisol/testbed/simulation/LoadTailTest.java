@@ -1,21 +1,21 @@
 package dev.marisol.testbed.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.marisol.checker.events.EventLog;
-import dev.marisol.checker.events.Event;
-import dev.marisol.checker.verdict.RunEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.PopulationResult;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A verdict rests only on requests and journeys that were decided under load, and on a sample. */
 class LoadTailTest {
@@ -69,14 +69,18 @@ class LoadTailTest {
         faults: [{at: 2s, type: slowdown, target: store, factor: 20, duration: 2s}]
         """;
     SmallScenarios.simulateAndCheck(
-        ScenarioDocument.parse(CHAIN + keys, "test").resolve(), controls, directory, SimulationHooks.NONE);
+        ScenarioDocument.parse(CHAIN + keys, "test").resolve(),
+        controls,
+        directory,
+        SimulationHooks.NONE);
 
     RunEvents events = RunEvents.readLogs(EventLog.findLogs(directory));
     long stopNanos = events.findEvents(Event.LoadStopped.class).get(0).timeNanos();
     assertThat((double) (stopNanos - events.endNanos()) / 1e9).isBetween(minSeconds, maxSeconds);
   }
 
-  @Test void followsEveryJourneyToItsEnd() throws Exception {
+  @Test
+  void followsEveryJourneyToItsEnd() throws Exception {
     RunResult result =
         simulate(
             """

@@ -65,6 +65,7 @@ class SweepTest {
         region,
         stopsEarly,
         false,
+        false,
         stopsEarly ? Double.NaN : lossRatio,
         stopsEarly ? null : Math.round(10_000 * lossRatio),
         stopsEarly ? null : 240.0,
@@ -428,6 +429,24 @@ class SweepTest {
 
     assertThat(confirmation.simulated()).isEqualTo(Region.VULNERABLE);
     assertThat(confirmation.real()).isEqualTo(Region.VULNERABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "15000, STABLE, STABLE, false",
+    "15000, VULNERABLE, VULNERABLE, true",
+    "15000, MARGINAL, VULNERABLE, true",
+    "18000, VULNERABLE, VULNERABLE, false",
+    "18000, VULNERABLE, STABLE, true"
+  })
+  void realFailureBelowTheSafeLoadRefutesTheMap(
+      double rate, Region simulated, Region real, boolean expected) throws Exception {
+    VulnerabilityMap map =
+        computeMap(
+            createPlan(Axis.parse("workload.rate=14000..18000")), SweepTest::classifyByFormula, 2);
+
+    assertThat(map.isRefutedBy(new Confirmation("off", rate, 5, 1, simulated, real, false)))
+        .isEqualTo(expected);
   }
 
   @Test
