@@ -115,7 +115,7 @@ final class RandomFaultsMain {
         !result.invalidReasons().isEmpty()
             && result.invalidReasons().stream()
                 .allMatch(reason -> reason.endsWith("had no process"));
-    return lacksOnlyTargets && !promise.isSafety()
+    return (lacksOnlyTargets && !promise.isSafety())
         ? result
             .getPromise(promise)
             .summary()
