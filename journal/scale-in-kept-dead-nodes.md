@@ -23,6 +23,9 @@ Retired hosts do not count, or replacing three of five machines would end autosc
 
 A round without any sample resizes to the same count, which moves the nodes of silent hosts. A first version did that only while no resize was pending. That differs between hosts, and in a `run` one of them would have waited for an agreement that the others never began.
 
+That rule caused a new bug, which a model tester found: a host that resumed after 45 s ran its overdue rounds without samples, and resized a loaded tier from 6 nodes to the 2 that it remembered. The general fault was that a decision outlived
+the count from which it was made. Now each carries that count, and is dropped if the tier has another by the time that the other hosts have been heard (`resumedAutoscalerKeepsTheNodesThatAnotherHostHasAdded`).
+
 **Waiting for a silent host.** A live resize no longer waits 30 s for a node that has died or whose host is silent. In a `run`, a resize or a fault on a leader still waits up to 30 s. All hosts must apply the same schedule,
 and 30 s of silence is what makes a host lost; a shorter limit would end runs whose `external` fault is a brief cut.
 

@@ -36,8 +36,13 @@ public final class Autoscaler {
   /** Carries out the decisions of autoscalers. */
   @FunctionalInterface
   public interface Resizer {
-    /** See {@link ClusterScaler#resizeTier}. */
-    CompletableFuture<Void> resizeTier(String key, Tier tier, int count);
+    /**
+     * See {@link ClusterScaler#resizeTier}.
+     *
+     * @param expectedCount the count from which the change was decided. A resizer must change
+     *     nothing if another host has replaced that count
+     */
+    CompletableFuture<Void> resizeTier(String key, Tier tier, int expectedCount, int count);
 
     /** Returns the count of {@code tier}, if a resize may be skipped or come from another host. */
     default OptionalInt findCount(Tier tier) {
@@ -104,7 +109,13 @@ public final class Autoscaler {
       HostGroup hosts,
       LatestSamples samples,
       ClusterScaler scaler) {
-    return createAll(scenario, loop, hosts, samples, scaler, scaler::resizeTier);
+    return createAll(
+        scenario,
+        loop,
+        hosts,
+        samples,
+        scaler,
+        (key, tier, expectedCount, count) -> scaler.resizeTier(key, tier, count));
   }
 
   /** The same with a {@code resizer} other than {@code scaler}. */
@@ -151,7 +162,12 @@ public final class Autoscaler {
 
   private long recommendCount() {
     if (pendingResizeCount == 0) {
-      requestedCount = resizer.findCount(tier).orElse(requestedCount);
+      int count = resizer.findCount(tier).orElse(requestedCount);
+      if (count > requestedCount) {
+        // Another host has recommended it, and that delays a scale-in here too.
+        recommendations.add(count);
+      }
+      requestedCount = count;
     }
     OptionalDouble utilization = measureUtilization();
     if (utilization.isEmpty() || !resizer.canMeasureTier()) {
@@ -196,7 +212,7 @@ public final class Autoscaler {
   private void applyRecommendation(String key, long recommendation, long timeNanos) {
     int count = recommendation == NO_RECOMMENDATION ? requestedCount : (int) recommendation;
     recommendations.add(count);
-    if (recommendations.size() > settings.scaleInDelay().dividedBy(settings.interval()) + 1) {
+    while (recommendations.size() > settings.scaleInDelay().dividedBy(settings.interval()) + 1) {
       recommendations.remove();
     }
     int highestCount = Collections.max(recommendations);
@@ -212,11 +228,14 @@ public final class Autoscaler {
   }
 
   private void requestResize(String key, int count, long timeNanos) {
+    int expectedCount = requestedCount;
     requestedCount = count;
     pendingResizeCount++;
     runAfter(
         sleepUntil(timeNanos),
-        () -> runAfter(resizer.resizeTier(key, tier, count), () -> pendingResizeCount--));
+        () ->
+            runAfter(
+                resizer.resizeTier(key, tier, expectedCount, count), () -> pendingResizeCount--));
   }
 
   private CompletableFuture<Void> sleepUntil(long timeNanos) {

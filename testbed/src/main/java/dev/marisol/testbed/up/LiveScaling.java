@@ -149,7 +149,7 @@ public final class LiveScaling implements Autoscaler.Resizer {
    * acts, and only with a majority.
    */
   @Override
-  public CompletableFuture<Void> resizeTier(String key, Tier tier, int count) {
+  public CompletableFuture<Void> resizeTier(String key, Tier tier, int expectedCount, int count) {
     return quorum
         .otherHosts()
         .refreshReports()
@@ -162,7 +162,9 @@ public final class LiveScaling implements Autoscaler.Resizer {
                 return Futures.getCompleted();
               }
               Set<Integer> owners = selectOwners(tier, count, reports);
-              return owners.equals(getLatestChange(tier).ranges().listOwners())
+              // The selection has adopted the resizes in the reports.
+              Set<Integer> previousOwners = getLatestChange(tier).ranges().listOwners();
+              return previousOwners.size() != expectedCount || owners.equals(previousOwners)
                   ? Futures.getCompleted()
                   : setOwners(tier, owners);
             });

@@ -125,6 +125,30 @@ class WholeChainCommandsIT {
     assertThat(getHost(2).getStatus()).contains("booking-0", "booking-1", "booking-2");
   }
 
+  /** Host 0 runs its overdue rounds when it resumes, with the count from before its pause. */
+  @Test
+  void resumedAutoscalerKeepsTheNodesThatAnotherHostHasAdded() throws Exception {
+    startHosts(
+        1,
+        "--set=booking.capacity=1000",
+        "--set=autoscaler.booking={max_count: 2, target_utilization: 0.2, interval: 2s, start_delay: 1s}");
+    long runnerPid = processes.get(0).getHandle().pid();
+    LiveChain.sendSignal("STOP", runnerPid);
+    try {
+      getHost(1).waitForStatus("host 0 \\S+ does not reply");
+      getHost(1).runCommand(0, "load", Integer.toString(LOAD_RATE));
+      getHost(1).waitForStatus("(booking-\\d +\\d+ +up.*){2}");
+    } finally {
+      LiveChain.sendSignal("CONT", runnerPid);
+    }
+    MembershipFile resized = MembershipFile.readFile(getHost(1).directory());
+
+    getHost(0).waitForStatus("(booking-\\d +\\d+ +up.*){2}");
+    Thread.sleep(SECONDS.toMillis(3));
+
+    assertThat(MembershipFile.readFile(getHost(1).directory())).isEqualTo(resized);
+  }
+
   @Test
   void pageWatchesTheNodesOfARestoredResize() throws Exception {
     LiveChain chain = new LiveChain(root.resolve("chain"));
