@@ -1,23 +1,25 @@
 package dev.marisol.node.process;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest {@link HighWaterMark} of one replica, in a file outside its data directory. The
- * replica overwrites it before each acknowledgement. It is not synced, so it survives the end of
- * any process, but not a power loss.
+ * The latest {@link HighWaterMark} of one replica, in a file outside its data directory. A leader
+ * overwrites and syncs it before each acknowledgement. A follower does not sync it.
  *
  * <p>The file has a format version, the shard's index, the fields of the mark, and their CRC-32C.
  */
@@ -25,6 +27,9 @@ public final class ReplicaMarkFile {
   private static final int FORMAT_VERSION = 1;
   private static final int PAYLOAD_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
   private static final int FILE_BYTES = PAYLOAD_BYTES + Integer.BYTES;
+
+  private static final OpenOption[] UNSYNCED_WRITE = {CREATE, WRITE};
+  private static final OpenOption[] SYNCED_WRITE = {CREATE, WRITE, DSYNC};
 
   private final Path path;
   private final int shard;
@@ -62,13 +67,17 @@ public final class ReplicaMarkFile {
    * Opens the file anew, since it may have been deleted. A failure is logged once and stops
    * nothing, because the mark only repeats what the replicas hold.
    */
-  public void writeMark(HighWaterMark mark) {
+  public void writeMark(HighWaterMark mark, boolean isSynced) {
     ByteBuffer contents = ByteBuffer.allocate(FILE_BYTES);
     contents.putInt(FORMAT_VERSION).putInt(shard);
     contents.putLong(mark.shardId()).putInt(mark.bookingCount()).putLong(mark.hash());
     contents.putInt(computeChecksum(contents.array()));
     try {
-      Files.write(path, contents.array(), CREATE, WRITE);
+      boolean isNew = !Files.exists(path);
+      Files.write(path, contents.array(), isSynced ? SYNCED_WRITE : UNSYNCED_WRITE);
+      if (isNew) {
+        DurableFiles.syncPath(path.toAbsolutePath().resolveSibling(""));
+      }
       hasFailedWrite = false;
     } catch (IOException failure) {
       if (!hasFailedWrite) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.protocol.StoreMessage.Measurement;
@@ -38,6 +39,8 @@ final class MarkGuard {
   /** A follower applies a booking up to a heartbeat after its leader, so it may briefly lack it. */
   private static final int MIN_REPORTED_POLL_COUNT = 20;
 
+  private static final int NO_REFUSAL = -1;
+
   private final EventLoop queryLoop;
   private final EventLoop replicationLoop;
   private final ReplicaClients otherReplicas;
@@ -49,6 +52,11 @@ final class MarkGuard {
   private volatile boolean hasMark = true;
 
   private volatile DirectoryConflict conflict = DirectoryConflict.NONE;
+
+  /**
+   * Set when a majority would elect this replica and its log is too short, until there is a leader.
+   */
+  private volatile int refusedBookingCount = NO_REFUSAL;
 
   /** Present while Raft has elected this replica, and it lacks the mark. */
   private @Nullable Leader refusedLeader;
@@ -62,6 +70,9 @@ final class MarkGuard {
 
   /** Confined to the replication loop. */
   private HighWaterMark writtenMark = HighWaterMark.NONE;
+
+  /** Confined to the replication loop. */
+  private boolean isMarkSynced;
 
   /** The last marks that the ledger was found to include. Confined to the replication loop. */
   private @Nullable RequiredMarks includedMarks;
@@ -99,11 +110,36 @@ final class MarkGuard {
 
   /** Returns how the mark keeps this replica from serving. Thread-safe. */
   DirectoryConflict getConflict() {
-    return conflict;
+    return refusedBookingCount == NO_REFUSAL ? conflict : DirectoryConflict.BEHIND_MARK;
+  }
+
+  /**
+   * Returns the bookings in the log of a replica whose campaign was refused, or -1. Thread-safe.
+   */
+  int getRefusedBookingCount() {
+    return refusedBookingCount;
+  }
+
+  /**
+   * Returns false if the log is too short for a shared mark. A new term would make such directories
+   * look later than the shard's own, which could then never join them. Called on the replication
+   * loop.
+   */
+  boolean allowsCampaign(DataDirectory directory) {
+    int bookingCount = directory.countPossibleBookings();
+    long id = directory.readShardId();
+    boolean isBehind =
+        requiredMarks.shared().stream()
+            .anyMatch(mark -> mark.bookingCount() > bookingCount && !mark.hasOtherId(id));
+    refusedBookingCount = isBehind ? bookingCount : NO_REFUSAL;
+    return !isBehind;
   }
 
   /** Passes on {@code newStatus}, without a leader if this replica leads and lacks a mark. */
   void setStatus(ReplicaStatus newStatus, long newShardId, BookingLedger newLedger) {
+    if (newStatus.leaderReplica() != StoreMessage.NO_LEADER) {
+      refusedBookingCount = NO_REFUSAL;
+    }
     status = newStatus;
     shardId = newShardId;
     ledger = newLedger;
@@ -115,8 +151,10 @@ final class MarkGuard {
   /**
    * Passes {@code writer} the mark of {@code directory} if it includes the required ones, and it or
    * they have changed. Called on the replication loop, for a replica that has caught up.
+   *
+   * @param mayAcknowledge whether the replica may now tell a rider of those bookings
    */
-  void writeMark(DataDirectory directory, Consumer<HighWaterMark> writer) {
+  void writeMark(DataDirectory directory, boolean mayAcknowledge, MarkWriter writer) {
     BookingLedger currentLedger = directory.getLedger();
     long id =
         writtenMark.shardId() == HighWaterMark.UNKNOWN_ID
@@ -132,11 +170,12 @@ final class MarkGuard {
         return;
       }
       includedMarks = marks;
-    } else if (bookingCount == writtenMark.bookingCount()) {
+    } else if (bookingCount == writtenMark.bookingCount() && (isMarkSynced || !mayAcknowledge)) {
       return;
     }
     writtenMark = new HighWaterMark(id, bookingCount, currentLedger.getPrefixHash(bookingCount));
-    writer.accept(writtenMark);
+    isMarkSynced = mayAcknowledge;
+    writer.writeMark(writtenMark, mayAcknowledge);
   }
 
   private void publishStatus(boolean isRefused) {

@@ -40,7 +40,6 @@ import dev.marisol.services.store.leadership.ReplicaClients;
 import dev.marisol.services.store.leadership.ReplicationLatency;
 import dev.marisol.services.store.leadership.TransferBackoff;
 import dev.marisol.services.store.ledger.BookingFormat;
-import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.ledger.RequiredMarks;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.Leader;
@@ -170,7 +169,11 @@ public final class StoreService implements Service {
     metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
     metrics.bind(Metric.STORE_SILENT_GENERATION, () -> replica.getLongestSilence().generation());
     metrics.bind(Metric.STORE_SILENT_NANOS, () -> replica.getLongestSilence().durationNanos());
-    metrics.bind(Metric.STORE_BOOKINGS, () -> replica.getDirectory().getLedger().countBookings());
+    metrics.bind(
+        Metric.STORE_BOOKINGS,
+        () ->
+            Math.max(
+                getDirectory().getLedger().countBookings(), markGuard.getRefusedBookingCount()));
     metrics.bind(Metric.STORE_DISK_BYTES, () -> replica.getDirectory().countBytes());
   }
 
@@ -196,9 +199,11 @@ public final class StoreService implements Service {
    * @param markWriter gets each later mark on the replication loop, before its last bookings are
    *     acknowledged
    */
-  public void startMarkGuard(RequiredMarks marks, Consumer<HighWaterMark> markWriter) {
+  public void startMarkGuard(RequiredMarks marks, MarkWriter markWriter) {
     markGuard.start(marks);
-    replica.setLedgerListener(directory -> markGuard.writeMark(directory, markWriter));
+    replica.setLedgerListener(
+        (directory, mayAcknowledge) -> markGuard.writeMark(directory, mayAcknowledge, markWriter));
+    replica.setCampaignCheck(markGuard::allowsCampaign);
   }
 
   /** Replaces the marks of {@link #startMarkGuard}. */

@@ -182,7 +182,7 @@ class BackupTest {
     for (int replica = 0; replica < replicaCount; replica++) {
       ReplicaIdentity identity = createIdentity(replica, replicaCount);
       SimulatedDisk disk = createDisk();
-      new LedgerBackup(backupDisk, identity).restoreReplica(disk, identity, mark);
+      LedgerBackup.restoreReplica(backupDisk::openFile, disk, identity, mark);
       disks.add(disk.copyFiles());
     }
     return disks;

@@ -8,6 +8,7 @@ import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ class MarkGuardTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
-  void writesEachMarkBeforeItsBookingsAreAcknowledged(int replicaCount) {
+  void syncsEachMarkBeforeItsBookingsAreAcknowledged(int replicaCount) {
     SimulatedShard shard = restartWithMarks(replicaCount, replica -> HighWaterMark.NONE);
     int leader = shard.waitForLeader();
     List<Boolean> wasMarked = new ArrayList<>();
@@ -34,7 +35,7 @@ class MarkGuardTest {
           SimulatedShard.CALL_TIMEOUT_NANOS,
           reply ->
               wasMarked.add(
-                  ((BookingResult) reply).seat() < shard.getWrittenMark(leader).bookingCount()));
+                  ((BookingResult) reply).seat() < shard.getSyncedMark(leader).bookingCount()));
       shard.runForMillis(rider % 3);
     }
     shard.runForMillis(200);
@@ -105,6 +106,32 @@ class MarkGuardTest {
     shard.runForMillis(1);
     shard.bookSeats(leader, BOOKING_COUNT, BOOKING_COUNT + 1);
     assertThat(shard.getTerm(leader)).isEqualTo(term);
+    assertThat(listConflicts(shard)).containsOnly(DirectoryConflict.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void oneCurrentDirectoryServesBesideOldOnesThatWereRefused(int replicaCount) {
+    SimulatedShard original = restartWithMarks(replicaCount, replica -> HighWaterMark.NONE);
+    int leader = original.waitForLeader();
+    List<Map<String, byte[]>> oldDisks = original.copyDisks();
+    original.bookSeats(leader, BOOKING_COUNT, 5);
+    original.runForMillis(300);
+    Map<String, byte[]> currentDisk = original.getDisk(0).copyFiles();
+    SimulatedShard shard = new SimulatedShard(2, replicaCount);
+    shard.shareMarks(List.of(original.getWrittenMark(leader)));
+    IntStream.range(0, replicaCount)
+        .forEach(replica -> shard.requireMark(replica, HighWaterMark.NONE));
+    shard.restartAll(oldDisks);
+    shard.runForMillis(3000);
+    assertThat(shard.findLeader()).isNegative();
+    assertThat(listConflicts(shard)).contains(DirectoryConflict.BEHIND_MARK);
+
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.set(0, currentDisk);
+    shard.restartAll(disks);
+
+    shard.waitForBookingCount(shard.waitForLeader(), BOOKING_COUNT + 5);
     assertThat(listConflicts(shard)).containsOnly(DirectoryConflict.NONE);
   }
 

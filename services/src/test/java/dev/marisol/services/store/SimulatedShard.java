@@ -70,6 +70,7 @@ final class SimulatedShard {
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private final List<Redirects> redirects = new ArrayList<>();
+  private final Map<Integer, HighWaterMark> syncedMarks = new TreeMap<>();
   private final Map<Integer, HighWaterMark> requiredMarks = new TreeMap<>();
   private final Map<Integer, HighWaterMark> writtenMarks = new TreeMap<>();
   private List<HighWaterMark> sharedMarks = List.of();
@@ -267,7 +268,7 @@ final class SimulatedShard {
   }
 
   /** Returns the last mark that a process with a required one has written. */
-  /** Holds every replica to {@code marks} from now on. Each must have a required mark. */
+  /** Holds every replica that has a required mark to {@code marks} too, from now on. */
   void shareMarks(List<HighWaterMark> marks) {
     sharedMarks = marks;
     requiredMarks.forEach(
@@ -276,6 +277,10 @@ final class SimulatedShard {
           machine.queryLoop.execute(
               () -> machine.service.setRequiredMarks(new RequiredMarks(own, marks)));
         });
+  }
+
+  HighWaterMark getSyncedMark(int replica) {
+    return syncedMarks.getOrDefault(replica, HighWaterMark.NONE);
   }
 
   HighWaterMark getWrittenMark(int replica) {
@@ -616,7 +621,12 @@ final class SimulatedShard {
       if (requiredMarks.containsKey(replica)) {
         service.startMarkGuard(
             new RequiredMarks(requiredMarks.get(replica), sharedMarks),
-            mark -> writtenMarks.put(replica, mark));
+            (mark, isSynced) -> {
+              writtenMarks.put(replica, mark);
+              if (isSynced) {
+                syncedMarks.put(replica, mark);
+              }
+            });
       }
       queryLoop = process.loop();
     }

@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -192,6 +193,17 @@ public final class NodeDisks implements Closeable {
       }
     }
     savedFilesByNode.put(nodeName, savedFiles);
+  }
+
+  /**
+   * Closes the saved files of a replica that has been replaced, so that a deletion frees their
+   * space.
+   */
+  void discardSavedDisk(String nodeName) throws IOException {
+    for (SavedFile saved :
+        Objects.requireNonNullElse(savedFilesByNode.remove(nodeName), List.<SavedFile>of())) {
+      saved.channel().close();
+    }
   }
 
   /** Gives a replica that is not running the contents of {@code image}. */

@@ -105,6 +105,7 @@ final class ReplicaProcesses implements ReplicaControl {
         hasLearner ? requireNonNull(learner).process() : null,
         command,
         () -> {
+          disks.discardSavedDisk(getName(node));
           if (layout.hostCount() == 1) {
             NodeDisks.retireDirectory(previousDirectory, getName(node), generation);
           }

@@ -31,6 +31,7 @@ final class NodeFaultState {
   private int downCount;
   private int pauseCount;
   private int machineCount;
+  private int repairCount;
 
   /** A spare starts as if it had been killed once. */
   NodeFaultState(int node, boolean isSpare, EventLoop loop, ClusterControl cluster) {
@@ -70,14 +71,13 @@ final class NodeFaultState {
       return killed;
     }
     pendingDamageCount++;
-    return enqueueOperation(
-        () ->
-            Futures.call(onDone -> cluster.replaceDisk(node, disk, onDone))
-                .thenRun(
-                    () -> {
-                      pendingDamageCount--;
-                      lastDamageNanos = loop.nanoTime();
-                    }));
+    var unused =
+        enqueueOperation(
+            () ->
+                Futures.call(onDone -> cluster.replaceDisk(node, disk, onDone))
+                    .thenRun(() -> lastDamageNanos = loop.nanoTime()));
+    lastOperation = lastOperation.thenRun(() -> pendingDamageCount--);
+    return lastOperation;
   }
 
   CompletableFuture<Void> startNode() {
@@ -98,6 +98,7 @@ final class NodeFaultState {
 
   /** Forgets the kills and pauses of the previous machine. The next one gets the impairments. */
   CompletableFuture<Void> replaceMachine() {
+    repairCount++;
     forgetMachine(/* stopCount= */ 0);
     return sendConditions();
   }
@@ -162,8 +163,13 @@ final class NodeFaultState {
     return combined;
   }
 
+  /** Drops {@code operation} if a repair replaces the machine before its turn. */
   private CompletableFuture<Void> enqueueOperation(Supplier<CompletableFuture<Void>> operation) {
-    lastOperation = lastOperation.thenCompose(previous -> operation.get());
+    int queuedRepairCount = repairCount;
+    lastOperation =
+        lastOperation.thenCompose(
+            previous ->
+                repairCount == queuedRepairCount ? operation.get() : Futures.getCompleted());
     return lastOperation;
   }
 

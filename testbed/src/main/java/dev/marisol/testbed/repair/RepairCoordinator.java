@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.Validate;
 
@@ -86,6 +87,12 @@ public final class RepairCoordinator {
 
   private RepairSettings settings;
   private ReplicaLocations locations;
+
+  /**
+   * Those of {@link #locations} that do not rest only on another host's file. Only these are saved.
+   */
+  private ReplicaLocations provenLocations;
+
   private volatile RepairReport ownReport;
   private boolean isPlanning;
   private int saveCount;
@@ -103,6 +110,7 @@ public final class RepairCoordinator {
     this.cluster = cluster;
     this.samples = samples;
     locations = saved.locations();
+    provenLocations = locations;
     learnerGenerationsByNode = new TreeMap<>(saved.learnerGenerationsByNode());
     ownReport = saved;
     IntStream.range(0, settings.countHosts())
@@ -144,15 +152,28 @@ public final class RepairCoordinator {
     return ownReport;
   }
 
-  /** Adopts the locations in the report of {@code host}, unless it names unknown nodes or hosts. */
+  /**
+   * Adopts the locations in the report of {@code host}, all of which come from the shards' logs.
+   */
   public void receiveReport(int host, RepairReport report) {
+    receiveReport(host, report, shard -> true);
+  }
+
+  /**
+   * Adopts the locations in the report of {@code host}, unless it names unknown nodes or hosts.
+   *
+   * @param isConfirmed accepts the shards whose generations a leader has vouched for
+   */
+  public void receiveReport(int host, RepairReport report, Predicate<Integer> isConfirmed) {
     try {
       report.checkBounds(topology, settings.countHosts());
     } catch (IllegalArgumentException outOfBounds) {
       return;
     }
     recordReport(host, report);
-    adoptLocations(locations.mergeWith(report.locations()));
+    adoptLocations(
+        report.locations(),
+        report.locations().filterNodes(node -> isConfirmed.test(topology.getShard(node))));
     report.silences().forEach(this::retireDirectories);
   }
 
@@ -161,7 +182,7 @@ public final class RepairCoordinator {
    * log of {@code shard}. The host of a new one may be lost before it can report its admission.
    */
   public void adoptCommittedGenerations(int shard, List<Integer> generations) {
-    ReplicaLocations committed = locations;
+    ReplicaLocations committed = ReplicaLocations.ORIGINAL;
     for (int replica = 0; replica < generations.size(); replica++) {
       if (ReplicaLocations.isRebuiltOnKnownHost(generations.get(replica), settings.countHosts())) {
         committed =
@@ -169,7 +190,7 @@ public final class RepairCoordinator {
                 topology.getStoreIndex(shard, replica), generations.get(replica));
       }
     }
-    adoptLocations(committed);
+    adoptLocations(committed, committed);
   }
 
   /**
@@ -190,7 +211,7 @@ public final class RepairCoordinator {
         throw new IllegalArgumentException(describeLackOfRoom(node) + "; nothing was changed");
       }
     }
-    adoptLocations(changed);
+    adoptLocations(changed, changed.filterNodes(node -> false));
   }
 
   /** Returns a line for each learner, each replica that cannot be rebuilt and each retired host. */
@@ -367,7 +388,7 @@ public final class RepairCoordinator {
     progressByNode.put(node, progress);
     publishReport();
     cluster.saveRepairs(
-        ownReport,
+        ownReport.withLocations(provenLocations),
         isSaved -> {
           if (!progress.equals(progressByNode.get(node))) {
             return;
@@ -444,7 +465,8 @@ public final class RepairCoordinator {
   private void handleLearnerSample(int node, int generation, Sample sample) {
     long phaseCode = sample.getValue(Metric.STORE_PHASE);
     if (phaseCode == ReplicaPhase.MEMBER.getCode()) {
-      adoptLocations(locations.withGeneration(node, generation));
+      ReplicaLocations admitted = ReplicaLocations.ORIGINAL.withGeneration(node, generation);
+      adoptLocations(admitted, admitted);
     } else if (phaseCode == ReplicaPhase.RETIRED.getCode()) {
       cancelLearner(node);
       saveRepairs();
@@ -455,10 +477,14 @@ public final class RepairCoordinator {
     }
   }
 
-  private void adoptLocations(ReplicaLocations merged) {
-    if (merged.equals(locations)) {
+  /** Merges {@code reported} into the locations. {@code proven} is a part of it. */
+  private void adoptLocations(ReplicaLocations reported, ReplicaLocations proven) {
+    ReplicaLocations merged = locations.mergeWith(reported);
+    ReplicaLocations mergedProven = provenLocations.mergeWith(proven);
+    if (merged.equals(locations) && mergedProven.equals(provenLocations)) {
       return;
     }
+    provenLocations = mergedProven;
     ReplicaLocations previous = locations;
     locations = merged;
     for (int node : new TreeSet<>(merged.generationsByNode().keySet())) {
@@ -469,6 +495,8 @@ public final class RepairCoordinator {
       int learnerGeneration = learnerGenerationsByNode.getOrDefault(node, Integer.MAX_VALUE);
       if (learnerGeneration < generation) {
         cluster.stopLearner(node);
+      } else if (learnerGeneration == generation) {
+        provenLocations = provenLocations.withGeneration(node, generation);
       }
       if (learnerGeneration <= generation) {
         removeLearner(node);
@@ -515,7 +543,7 @@ public final class RepairCoordinator {
     publishReport();
     int saveNumber = ++saveCount;
     cluster.saveRepairs(
-        ownReport,
+        ownReport.withLocations(provenLocations),
         isSaved -> {
           if (!isSaved) {
             loop.schedule(

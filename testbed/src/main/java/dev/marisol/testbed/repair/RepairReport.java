@@ -57,11 +57,11 @@ public record RepairReport(
    * accepts gets its generation from there, and loses its learner.
    */
   public RepairReport replaceNodes(Predicate<Integer> isReplaced, RepairReport other) {
-    Map<Integer, Integer> generations = new TreeMap<>(other.locations.generationsByNode());
-    generations.keySet().removeIf(isReplaced.negate());
-    locations.generationsByNode().keySet().stream()
-        .filter(isReplaced.negate())
-        .forEach(node -> generations.put(node, locations.getGeneration(node)));
+    Map<Integer, Integer> generations =
+        locations
+            .filterNodes(isReplaced.negate())
+            .mergeWith(other.locations.filterNodes(isReplaced))
+            .generationsByNode();
     Map<Integer, Integer> learners = new TreeMap<>(learnerGenerationsByNode);
     learners.keySet().removeIf(isReplaced);
     return new RepairReport(

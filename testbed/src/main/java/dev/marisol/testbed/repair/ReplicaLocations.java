@@ -4,6 +4,7 @@ import dev.marisol.services.store.disk.Generations;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.commons.lang3.Validate;
 
 /**
@@ -94,13 +95,20 @@ public record ReplicaLocations(
     return mergeWith(new ReplicaLocations(Map.of(node, generation), Map.of()));
   }
 
+  /** Returns these locations with the generations of only the nodes that {@code isKept} accepts. */
+  public ReplicaLocations filterNodes(Predicate<Integer> isKept) {
+    Map<Integer, Integer> kept = new TreeMap<>(generationsByNode);
+    kept.keySet().removeIf(isKept.negate());
+    return new ReplicaLocations(kept, retirementCountsByHost);
+  }
+
   ReplicaLocations withRetirement(int host, boolean isRetired) {
     int count =
         retirementCountsByHost.getOrDefault(host, 0) + (isRetired == isRetired(host) ? 0 : 1);
     return mergeWith(new ReplicaLocations(Map.of(), Map.of(host, count)));
   }
 
-  ReplicaLocations mergeWith(ReplicaLocations other) {
+  public ReplicaLocations mergeWith(ReplicaLocations other) {
     return new ReplicaLocations(
         mergeMaxima(generationsByNode, other.generationsByNode),
         mergeMaxima(retirementCountsByHost, other.retirementCountsByHost));

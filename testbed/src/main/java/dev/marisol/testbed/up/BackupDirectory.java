@@ -3,6 +3,7 @@ package dev.marisol.testbed.up;
 import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.LedgerBackup;
 import dev.marisol.services.store.disk.ReplicaIdentity;
@@ -11,6 +12,7 @@ import dev.marisol.testbed.cluster.NodeDisks;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -91,31 +93,55 @@ public final class BackupDirectory {
         JsonFiles.encodeValue(new Manifest(Manifest.FORMAT_VERSION, store.layout(), shards)));
   }
 
-  /** Creates {@code data/} atomically, with a directory for each replica in {@code localNodes}. */
+  /**
+   * Writes the files of each replica in {@code localNodes}. Any of their directories may be a mount
+   * point, so no rename can complete that. Until it is complete, {@link #getRestoreMarker} exists.
+   */
   void restoreReplicas(Manifest manifest, Scenario scenario, List<Integer> localNodes)
       throws IOException {
-    Path temporaryDirectory = path.resolve("restoring");
-    FileUtils.deleteDirectory(temporaryDirectory.toFile());
-    Files.createDirectory(temporaryDirectory);
-    try (FileStorage source = FileStorage.open(path)) {
+    Path dataDirectory = outputDirectory.resolve(NodeDisks.DIRECTORY_NAME);
+    boolean isNewDirectory = !Files.exists(dataDirectory);
+    DurableFiles.createDirectories(dataDirectory);
+    Files.write(getRestoreMarker(), new byte[0]);
+    DurableFiles.syncPath(dataDirectory);
+    Topology topology = scenario.topology();
+    try {
       for (int node : localNodes) {
-        if (scenario.topology().getTier(node) == Tier.STORE) {
-          ReplicaIdentity identity =
-              ReplicaIdentity.of(scenario.topology(), scenario.inventory(), node);
+        if (topology.getTier(node) == Tier.STORE) {
+          ReplicaIdentity identity = ReplicaIdentity.of(topology, scenario.inventory(), node);
           try (FileStorage destination =
-              FileStorage.open(temporaryDirectory.resolve(scenario.topology().getNodeName(node)))) {
-            new LedgerBackup(source, identity)
-                .restoreReplica(destination, identity, manifest.shards().get(identity.shard()));
+              FileStorage.open(dataDirectory.resolve(topology.getNodeName(node)))) {
+            LedgerBackup.restoreReplica(
+                name -> new BufferedInputStream(Files.newInputStream(path.resolve(name))),
+                destination,
+                identity,
+                manifest.shards().get(identity.shard()));
           }
         }
       }
-      DurableFiles.renamePath(
-          temporaryDirectory, outputDirectory.resolve(NodeDisks.DIRECTORY_NAME));
     } catch (DataDirectoryException damage) {
+      if (isNewDirectory) {
+        FileUtils.deleteDirectory(dataDirectory.toFile());
+      }
       throw new BadRequestException("cannot restore " + path + ": " + damage.getMessage(), damage);
-    } finally {
-      FileUtils.deleteDirectory(temporaryDirectory.toFile());
     }
+    deleteRestoreMarker();
+  }
+
+  /** Returns whether {@code data/} holds only a part of this backup, and no chain has run on it. */
+  boolean hasInterruptedRestore() {
+    return Files.exists(getRestoreMarker()) && Files.exists(path);
+  }
+
+  /** Must precede the start of any replica in {@code data/}. */
+  void deleteRestoreMarker() throws IOException {
+    if (Files.deleteIfExists(getRestoreMarker())) {
+      DurableFiles.syncPath(getRestoreMarker().resolveSibling(""));
+    }
+  }
+
+  private Path getRestoreMarker() {
+    return outputDirectory.resolve(NodeDisks.DIRECTORY_NAME).resolve("restoring");
   }
 
   private boolean isIncomplete() {

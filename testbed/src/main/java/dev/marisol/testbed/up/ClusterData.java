@@ -54,7 +54,10 @@ public final class ClusterData {
   public ClusterData(Path path) throws IOException {
     this.path = path;
     dataDirectory = path.resolve(NodeDisks.DIRECTORY_NAME);
-    replicas = StoredReplica.listReplicas(dataDirectory);
+    replicas =
+        new BackupDirectory(path).hasInterruptedRestore()
+            ? List.of()
+            : StoredReplica.listReplicas(dataDirectory);
     repairedReplicas = StoredReplica.listRepairedNames(dataDirectory);
     recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
     recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
@@ -146,7 +149,7 @@ public final class ClusterData {
     }
     BackupDirectory.Manifest manifest = data.backup.get();
     data.requireOwnBackup(manifest);
-    if (data.recordedLayout.isPresent() || Files.exists(data.dataDirectory)) {
+    if (data.recordedLayout.isPresent() || !data.replicas.isEmpty()) {
       return data;
     }
     out.printf("Restoring the backup of %d bookings.%n", countBookings(manifest.shards()));
@@ -162,7 +165,7 @@ public final class ClusterData {
       long shardId = manifest.shards().get(shard).shardId();
       if (marks.shards().containsKey(shard)
           && !marks.hasKnownId(shard, shardId)
-          && Files.exists(dataDirectory)) {
+          && !replicas.isEmpty()) {
         throw new BadRequestException(
             ("%1$s holds a backup of %2$d bookings, but %3$s was not restored from it. To serve the"
                     + " backup, move %1$s into an empty --output. To serve %3$s, move %1$s away")
@@ -230,6 +233,7 @@ public final class ClusterData {
 
   /** Creates the directories of {@code localNodes}, so that a crash leaves no shard without any. */
   void prepareStart(Topology topology, List<Integer> localNodes) throws IOException {
+    new BackupDirectory(path).deleteRestoreMarker();
     for (String name : listReplicaNames(topology, localNodes)) {
       DurableFiles.createDirectories(dataDirectory.resolve(name));
     }

@@ -3,6 +3,7 @@ package dev.marisol.testbed.up;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
@@ -83,12 +84,15 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples,
     DirectoryConflict conflict = getConflict(sample);
     String description = conflict.describeConflict(topology, sample.node());
     if (conflict.concernsMark() || conflict == DirectoryConflict.LOG_LOST) {
-      return "%s. %s has %d bookings, and the high-water mark is %s"
+      return "%s. %s has %d bookings, and the high-water mark is %s%s"
           .formatted(
               description,
               topology.getNodeName(sample.node()),
               sample.getValue(Metric.STORE_BOOKINGS),
-              marks.describeMarks(topology.getShard(sample.node())));
+              marks.describeMarks(topology.getShard(sample.node())),
+              conflict == DirectoryConflict.LOG_LOST
+                  ? describeMatchingReplicas(topology.getShard(sample.node()))
+                  : "");
     }
     return conflict == DirectoryConflict.UNDECIDED || conflict == DirectoryConflict.SKIPPED_ENTRIES
         ? "%s. Bookings that %s knows to be committed: %d"
@@ -97,6 +101,23 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples,
                 topology.getNodeName(sample.node()),
                 sample.getValue(Metric.STORE_BOOKINGS))
         : description;
+  }
+
+  /** A directory whose files match has no conflict, yet may be the one with the most bookings. */
+  private String describeMatchingReplicas(int shard) {
+    return samples.getSamples().stream()
+        .filter(
+            sample ->
+                topology.getTier(sample.node()) == Tier.STORE
+                    && topology.getShard(sample.node()) == shard)
+        .filter(sample -> getConflict(sample) == DirectoryConflict.NONE)
+        .map(
+            sample ->
+                ". The files of %s match, and have at least %d bookings"
+                    .formatted(
+                        topology.getNodeName(sample.node()),
+                        sample.getValue(Metric.STORE_BOOKINGS)))
+        .collect(Collectors.joining());
   }
 
   private List<Sample> listBlockedSamples() {

@@ -64,7 +64,10 @@ final class KnownMarks {
     return new RequiredMarks(
         startMarks.getMark(shard),
         Stream.concat(
-                Stream.of(localObservedMarks.getMark(shard), observedMarks.getMark(shard)),
+                Stream.of(
+                    servedShards.contains(shard) ? HighWaterMark.NONE : startMarks.getMark(shard),
+                    localObservedMarks.getMark(shard),
+                    observedMarks.getMark(shard)),
                 storedMarksByHost.values().stream()
                     .map(stored -> stored.getOrDefault(shard, HighWaterMark.NONE)))
             .filter(mark -> !mark.equals(HighWaterMark.NONE))

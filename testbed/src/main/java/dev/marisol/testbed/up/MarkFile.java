@@ -2,19 +2,19 @@ package dev.marisol.testbed.up;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.services.store.ledger.RequiredMarks;
 import dev.marisol.testbed.cluster.MarkRecorder;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.function.IORunnable;
 
 /**
  * Connects the {@link KnownMarks} of a host that is up to its directory. It collects them from the
- * {@link ReplicaMarks}, which are exact but not synced, and saves them. Thread-safe.
+ * {@link ReplicaMarks}, which are exact, and saves them. Thread-safe.
  */
 final class MarkFile implements MarkRecorder {
   private static final long SAVE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -80,7 +80,7 @@ final class MarkFile implements MarkRecorder {
         () -> {
           writeMarks();
           replicaMarks.deleteFiles(shard -> true);
-          Files.createDirectories(replicaMarks.directory());
+          DurableFiles.createDirectories(replicaMarks.directory());
         });
     group.getLoop().execute(() -> scheduleSave(onSaved));
   }
@@ -92,9 +92,7 @@ final class MarkFile implements MarkRecorder {
             () -> {
               collectReplicaMarks();
               writeMarks();
-              if (!Files.isDirectory(replicaMarks.directory())) {
-                Files.createDirectory(replicaMarks.directory());
-              }
+              DurableFiles.createDirectories(replicaMarks.directory());
             });
   }
 

@@ -474,7 +474,7 @@ final class NetworkedHosts implements OtherHosts {
   private boolean tryAcceptReport(Report report, long requestNanos) {
     ReportFilter.Decision decision =
         filter.filterReport(
-            report,
+            new ReportFilter.Claims(report.marks(), report.confirmedShards(), report.repairs()),
             marks.getMarks(),
             repairs.getReport(),
             membership.isAheadOf(report.tiers(), report.addedHosts()));
@@ -498,7 +498,7 @@ final class NetworkedHosts implements OtherHosts {
       return false;
     }
     joinOrder.recordReport(report.addedHosts());
-    repairs.receiveReport(report.host(), accepted.repairs());
+    repairs.receiveReport(report.host(), accepted.repairs(), report.confirmedShards()::contains);
     marks.addRemoteMarks(report.host(), report.marks(), report.observedMarks());
     recordReport(report, requestNanos);
     updateMarks();

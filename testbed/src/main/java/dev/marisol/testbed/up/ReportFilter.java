@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.repair.RepairReport;
 import dev.marisol.testbed.repair.ReplicaLocations;
-import dev.marisol.testbed.up.HostMessage.Report;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +32,9 @@ import java.util.stream.Collectors;
 final class ReportFilter {
   /** Longer than an election, so that none lets a stored location in. */
   private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** The parts of a {@link HostMessage.Report} that show its sender's history. */
+  record Claims(ChainMarks marks, Set<Integer> confirmedShards, RepairReport repairs) {}
 
   /** What to do with a report. */
   sealed interface Decision {}
@@ -86,7 +88,7 @@ final class ReportFilter {
    * @param hasLaterMembership whether this host knows of a resize or a host that the report lacks
    */
   Decision filterReport(
-      Report report, ChainMarks marks, RepairReport repairs, boolean hasLaterMembership) {
+      Claims report, ChainMarks marks, RepairReport repairs, boolean hasLaterMembership) {
     Optional<Integer> foreignShard = marks.findContradiction(report.marks());
     if (foreignShard.isPresent()) {
       return new Foreign(foreignShard.get());
@@ -118,18 +120,14 @@ final class ReportFilter {
     return isOutdated ? new Outdated() : acceptRepairs(report, own);
   }
 
-  private Accepted acceptRepairs(Report report, ReplicaLocations own) {
+  private Accepted acceptRepairs(Claims report, ReplicaLocations own) {
     Set<Integer> confirmedShards = listConfirmedShards();
     ReplicaLocations reported = report.repairs().locations();
-    Map<Integer, Integer> generations = new TreeMap<>(reported.generationsByNode());
-    generations
-        .keySet()
-        .removeIf(
-            node ->
-                confirmedShards.contains(topology.getShard(node))
-                    && !report.confirmedShards().contains(topology.getShard(node)));
     ReplicaLocations accepted =
-        new ReplicaLocations(generations, reported.retirementCountsByHost());
+        reported.filterNodes(
+            node ->
+                !confirmedShards.contains(topology.getShard(node))
+                    || report.confirmedShards().contains(topology.getShard(node)));
     listShardsAhead(accepted, own).stream()
         .filter(shard -> !report.confirmedShards().contains(shard))
         .forEach(comparedShards::remove);

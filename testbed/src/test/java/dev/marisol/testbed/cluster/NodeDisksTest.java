@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeDisksTest {
@@ -34,6 +37,41 @@ class NodeDisksTest {
     disks.restoreDisk(NODE, DiskImage.EMPTY);
     assertThat(data).isEmptyDirectory();
     disks.close();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void holdsNoFileOfAReplacedReplicaOpen(@TempDir Path directory) throws IOException {
+    try (NodeDisks disks = new NodeDisks(directory)) {
+      Path log = Files.createDirectories(disks.getDataDirectory(NODE)).resolve("log");
+      Files.writeString(log, "old");
+      disks.saveDisk(NODE);
+
+      disks.discardSavedDisk(NODE);
+
+      try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+        String realPath = log.toRealPath().toString();
+        for (Path descriptor : descriptors.toList()) {
+          assertThat(descriptor.toFile().getCanonicalPath()).isNotEqualTo(realPath);
+        }
+      }
+    }
+  }
+
+  /** A crash can leave a directory of the retired name. */
+  @Test
+  void retiresDirectoryUnderAnUnusedName(@TempDir Path directory) throws IOException {
+    NodeDisks disks = new NodeDisks(directory);
+    Path data = Files.createDirectories(disks.getDataDirectory(NODE));
+    Files.writeString(data.resolve("log"), "old");
+    Files.createDirectory(data.resolveSibling(NODE + ".replaced-by-256"));
+    Files.writeString(
+        Files.createDirectory(disks.getGenerationDirectory(NODE, 256)).resolve("log"), "new");
+
+    disks.renameGeneration(NODE, 256);
+
+    assertThat(data.resolve("log")).hasContent("new");
+    assertThat(data.resolveSibling(NODE + ".replaced-by-256-2/log")).hasContent("old");
   }
 
   @Test

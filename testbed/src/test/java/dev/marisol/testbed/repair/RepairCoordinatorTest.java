@@ -177,10 +177,13 @@ class RepairCoordinatorTest {
 
   @Test
   void refusesSecondRetirementWhileTheFirstNeedsTheOnlyRoom() {
-    startHosts(FOUR_HOSTS);
-    hosts.get(3).coordinator.setRetired(0, true);
+    RepairSettings settings =
+        new RepairSettings(new Topology(0, 0, 0, 1, 3), DELAY, FOUR_HOSTS, List.of(0, 1, 2), 3);
+    RepairCoordinator coordinator = new Host(settings, RepairReport.NONE).coordinator;
+    coordinator.startPlanning();
+    coordinator.setRetired(0, true);
 
-    assertThatThrownBy(() -> hosts.get(3).coordinator.setRetired(1, true))
+    assertThatThrownBy(() -> coordinator.setRetired(1, true))
         .hasMessageContaining("no host has room");
   }
 
@@ -188,6 +191,7 @@ class RepairCoordinatorTest {
   void rebuildsSilentReplicasOfRetiredHostAtOnce() {
     startHosts(SIX_HOSTS);
     hosts.get(0).isUp = false;
+    runForSeconds(1);
     hosts.get(1).coordinator.setRetired(0, true);
 
     runForSeconds(5);
@@ -210,6 +214,20 @@ class RepairCoordinatorTest {
     hosts.get(3).isUp = true;
     runForSeconds(1);
     assertThat(hosts.get(0).retiredNodes).contains(node);
+  }
+
+  @Test
+  void savesLocationFromAnotherHostsFileOnlyOnceALeaderConfirmsIt() {
+    startHosts(SIX_HOSTS);
+    Host host = hosts.get(0);
+    RepairReport report = RepairReport.NONE.withLocations(committed.withGeneration(0, 256 + 3));
+
+    host.coordinator.receiveReport(1, report, shard -> false);
+    assertThat(host.addresses).containsEntry(0, 256 + 3);
+    assertThat(host.saved.locations()).isEqualTo(ReplicaLocations.ORIGINAL);
+
+    host.coordinator.receiveReport(1, report, shard -> true);
+    assertThat(host.saved.locations()).isEqualTo(report.locations());
   }
 
   /** The learner's host is replaced by an empty one before it reports the admission. */

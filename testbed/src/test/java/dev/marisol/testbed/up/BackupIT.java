@@ -67,6 +67,8 @@ class BackupIT {
   @Test
   void restoresOnOneHostWithoutOptionsAndKeepsLaterBookings() throws Exception {
     Path output = copyBackup("restored");
+    // As with the mount point of a data disk.
+    Files.createDirectories(output.resolve("data/lost+found"));
     MarisolProcess up = startUp(output);
     up.waitForOutput("Serving");
     BookingClient riders = new BookingClient(output);
@@ -99,7 +101,11 @@ class BackupIT {
     try (PortLease ports = new PortLease()) {
       int basePort = ports.acquirePorts(PORT_COUNT);
       for (int host = 0; host < 3; host++) {
-        copyBackup(Integer.toString(host));
+        Path output = copyBackup(Integer.toString(host));
+        // As after a crash during the first restore.
+        Files.createDirectories(output.resolve("data/store-0-" + host));
+        Files.createFile(output.resolve("data/restoring"));
+        Files.createFile(output.resolve("data/store-0-" + host + "/bookings.log"));
         processes.add(startHost(directory, host, basePort));
       }
       for (MarisolProcess host : processes) {

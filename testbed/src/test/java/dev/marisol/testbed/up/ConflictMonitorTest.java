@@ -11,7 +11,9 @@ import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.fault.LatestSamples;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two replicas contradict each other, so the third decides which is foreign. */
@@ -48,19 +50,35 @@ class ConflictMonitorTest {
     assertThatThrownBy(elections::join).hasMessageContainingAll("store-0-0", "store-0-1");
   }
 
+  @Test
+  void namesTheBookingsOfAMatchingDirectoryBesideMismatchedOnes() {
+    reportConflict(0, DirectoryConflict.NONE, 200);
+    reportConflict(1, DirectoryConflict.LOG_LOST, 190);
+    reportConflict(2, DirectoryConflict.LOG_LOST, 195);
+    runForSeconds(11);
+
+    assertThatThrownBy(elections::join)
+        .hasMessageContainingAll("store-0-2 has 195", "store-0-0 match, and have at least 200");
+  }
+
   private void reportUndecided(int... replicas) {
+    IntStream.of(replicas)
+        .forEach(replica -> reportConflict(replica, DirectoryConflict.UNDECIDED, 0));
+  }
+
+  private void reportConflict(int replica, DirectoryConflict conflict, int bookingCount) {
+    Map<Metric, Integer> valuesByMetric =
+        Map.of(
+            Metric.STORE_DIRECTORY_CONFLICT,
+            conflict.getCode(),
+            Metric.STORE_BOOKINGS,
+            bookingCount);
     long[] values =
         Arrays.stream(Metric.values())
-            .mapToLong(
-                metric ->
-                    metric == Metric.STORE_DIRECTORY_CONFLICT
-                        ? DirectoryConflict.UNDECIDED.getCode()
-                        : 0)
+            .mapToLong(metric -> valuesByMetric.getOrDefault(metric, 0))
             .toArray();
-    for (int replica : replicas) {
-      samples.addSample(
-          new LatestSamples.Sample(topology.getStoreIndex(0, replica), 1, loop.nanoTime(), values));
-    }
+    samples.addSample(
+        new LatestSamples.Sample(topology.getStoreIndex(0, replica), 1, loop.nanoTime(), values));
   }
 
   private void runForSeconds(int seconds) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts whose directories are of a copy of the chain, or of the time before a restore. */
 @Timeout(600)
@@ -121,6 +122,26 @@ class OtherHistoriesIT {
 
       assertThat(chain.waitForRefusal(1)).contains("directories of different chains");
       assertThat(chain.getHost(0).getStatus()).doesNotContain("host 2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The directory equals that of a chain that never had the later bookings",
+      withExceptions = AssertionError.class)
+  void rollbackOfTheWholeDirectoryIsRefused() throws Exception {
+    try (LoopbackChain chain = new LoopbackChain(root, 1, 1, 1)) {
+      chain.startHosts(0);
+      chain.stopHosts(0);
+      chain.saveImage("old", 0);
+      chain.startHosts(0);
+      chain.createClient().bookSeats(0, 1);
+      chain.stopHosts(0);
+
+      chain.loadImage("old", 0);
+      chain.launchHosts(0);
+
+      chain.waitForRefusal(0);
     }
   }
 

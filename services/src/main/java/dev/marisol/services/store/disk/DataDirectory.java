@@ -120,6 +120,12 @@ public final class DataDirectory {
     return isCommitted && !origin.isEmpty() ? origin.get(0).id() : HighWaterMark.UNKNOWN_ID;
   }
 
+  /** Returns the most bookings that the ledger can have once the whole log is applied. */
+  public int countPossibleBookings() {
+    long appliedIndex = Math.max(ledger.getLastLogIndex(), log.getCommitIndex());
+    return ledger.countBookings() + log.listRequests(appliedIndex, Long.MAX_VALUE).size();
+  }
+
   /** Returns the size of both files. Thread-safe. */
   public long countBytes() {
     return ledgerFile.countBytes() + logFile.getSyncedPrefix().size();

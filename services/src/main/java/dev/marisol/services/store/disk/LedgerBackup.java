@@ -6,7 +6,9 @@ import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.ledger.LedgerDigest;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -17,11 +19,9 @@ public final class LedgerBackup {
   private static final int BOOKINGS_PER_WRITE = 16_384;
 
   private final RecordFile file;
-  private final String fileName;
 
   /** Opens the backup of the shard of {@code identity}, which need not exist yet. */
   public LedgerBackup(Storage storage, ReplicaIdentity identity) {
-    fileName = "store-" + identity.shard() + ".log";
     ReplicaIdentity firstReplica =
         new ReplicaIdentity(
             identity.shard(),
@@ -29,7 +29,7 @@ public final class LedgerBackup {
             identity.shardCount(),
             identity.replicaCount(),
             identity.inventory());
-    file = new RecordFile(storage, fileName, firstReplica, false);
+    file = new RecordFile(storage, getFileName(identity), firstReplica, false);
   }
 
   /** Returns the id of a shard that is restored from a backup, made from {@code randomBits}. */
@@ -54,15 +54,27 @@ public final class LedgerBackup {
    * Writes the files of a replica that holds the backup's bookings. Its log starts a new history,
    * with the id of {@code expected}, so that no directory of the original shard can join it.
    *
+   * @param source opens the backup's files, which may be read-only
    * @throws DataDirectoryException unless the file has exactly the bookings of {@code expected}
    */
-  public void restoreReplica(Storage destination, ReplicaIdentity identity, HighWaterMark expected)
+  public static void restoreReplica(
+      FileOpener source, Storage destination, ReplicaIdentity identity, HighWaterMark expected)
       throws IOException {
     LedgerCopy copy =
         new LedgerCopy(new RecordFile(destination, DataDirectory.LEDGER_NAME, identity, false));
-    file.readRecords((input, prefix) -> copy.addBooking(BookingFormat.readBooking(input)));
+    String fileName = getFileName(identity);
+    boolean isMissing = false;
+    try (InputStream input = source.openFile(fileName)) {
+      new LedgerBackup(destination, identity)
+          .file.readRecords(
+              input,
+              Long.MAX_VALUE,
+              (payload, prefix) -> copy.addBooking(BookingFormat.readBooking(payload)));
+    } catch (NoSuchFileException missing) {
+      isMissing = true;
+    }
     LedgerDigest digest = copy.finishFile();
-    if (!file.exists()
+    if (isMissing
         || digest.bookingCount() != expected.bookingCount()
         || digest.hash() != expected.hash()) {
       throw new DataDirectoryException(
@@ -76,6 +88,10 @@ public final class LedgerBackup {
     log.setTerm(origin.term(), identity.replica());
     log.setSnapshot(new Snapshot(position, digest.bookingCount(), List.of(origin)));
     log.compact();
+  }
+
+  private static String getFileName(ReplicaIdentity identity) {
+    return "store-" + identity.shard() + ".log";
   }
 
   /** A new {@code bookings.log}, which is written in steps to bound its memory. */

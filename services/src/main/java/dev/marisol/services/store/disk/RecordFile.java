@@ -217,8 +217,9 @@ final class RecordFile {
     flushedBytes = 0;
   }
 
-  private boolean readRecords(
-      InputStream input, long maxBytes, BiConsumer<ByteBuf, FilePrefix> reader) throws IOException {
+  /** Reads the first {@code maxBytes} of {@code input} in place of the file. */
+  boolean readRecords(InputStream input, long maxBytes, BiConsumer<ByteBuf, FilePrefix> reader)
+      throws IOException {
     FilePrefix valid = FilePrefix.EMPTY;
     try {
       ByteBuf prefix = Unpooled.wrappedBuffer(new byte[PREFIX_BYTES]);

@@ -3,6 +3,7 @@ package dev.marisol.services.store.replication;
 import dev.marisol.services.store.disk.DataDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Holds the results of the entries that one step applies, until their bookings are in {@code
@@ -10,10 +11,11 @@ import java.util.List;
  */
 final class CommitResults {
   private final DataDirectory directory;
-  private final Runnable markWriter;
+  private final Consumer<Boolean> markWriter;
   private final List<Runnable> callbacks = new ArrayList<>();
 
-  CommitResults(DataDirectory directory, Runnable markWriter) {
+  /** {@code markWriter} is told whether results follow. */
+  CommitResults(DataDirectory directory, Consumer<Boolean> markWriter) {
     this.directory = directory;
     this.markWriter = markWriter;
   }
@@ -25,7 +27,7 @@ final class CommitResults {
 
   void publishResults() {
     directory.flushBookings();
-    markWriter.run();
+    markWriter.accept(!callbacks.isEmpty());
     if (!callbacks.isEmpty()) {
       List<Runnable> batch = List.copyOf(callbacks);
       callbacks.clear();

@@ -24,7 +24,10 @@ public enum DirectoryConflict {
       6,
       "has a bookings.log and a raft.log that do not match, and no replica holds the bookings between them"),
 
-  /** Only a leader has this and the next conflict, which concern its whole shard. */
+  /**
+   * Only a replica that a majority would elect has this and the next conflict, which concern its
+   * whole shard.
+   */
   BEHIND_MARK(7, "lack bookings that the chain has had"),
   CONTRADICTS_MARK(8, "are new, or from another chain, or from a copy that ran by itself"),
   /** The shard serves, so the marks of this replica's host contradict those of another. */
@@ -68,7 +71,7 @@ public enum DirectoryConflict {
   public String describeConflict(Topology topology, int nodeIndex) {
     String name = topology.getNodeName(nodeIndex);
     if (concernsMark()) {
-      return ("store-%d does not serve: by DIR/high-water-marks.json, the directories that elected %s"
+      return ("store-%d does not serve: by DIR/high-water-marks.json, the directories that would elect %s"
               + " %s. Stop the chain, move them away, and put back the shard's own. To serve them as"
               + " they are and sell the missing seats again, run marisol restore DIR --shard %1$d")
           .formatted(topology.getShard(nodeIndex), name, cause);

@@ -10,6 +10,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class Elections {
   private final ReplicaContext context;
   private final RaftCalls calls;
   private final CampaignTimer timer;
+
+  /** Asked only once a majority would elect this replica. */
+  private final BooleanSupplier campaignCheck;
+
   private Quorum voters;
   private LogPosition requiredPosition;
 
@@ -49,7 +54,9 @@ final class Elections {
       ReplicaContext context,
       RaftCalls calls,
       CampaignTimer timer,
+      BooleanSupplier campaignCheck,
       LogPosition requiredPosition) {
+    this.campaignCheck = campaignCheck;
     this.node = node;
     this.state = node.state();
     this.log = log;
@@ -237,7 +244,8 @@ final class Elections {
                 && progressCount == initialProgressCount
                 && timer.isDue()
                 && !isRetiring(sender)
-                && preVoters.addSender(sender).isPresent()) {
+                && preVoters.addSender(sender).isPresent()
+                && campaignCheck.getAsBoolean()) {
               becomeCandidate();
             }
           });

@@ -108,7 +108,8 @@ final class Learner {
   }
 
   private void handleReply(CopyReply reply, long sentNanos) {
-    long roundTripNanos = context.loop().nanoTime() - sentNanos;
+    // A longer time is a pause of this process.
+    long roundTripNanos = Math.min(REQUEST_TIMEOUT_NANOS, context.loop().nanoTime() - sentNanos);
     int committedGeneration = reply.generations().getGeneration(context.identity().replica());
     CopyBatch batch = reply.batch();
     try {

@@ -32,6 +32,7 @@ import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One run of Raft, from the opening of the start-up gate until a write fails. */
@@ -77,7 +78,8 @@ final class RaftSession implements Leader {
       StartupGate gate,
       StartupGate.Bounds bounds,
       Consumer<ReplicaStatus> onStatus,
-      Runnable onLedgerFlushed,
+      BooleanSupplier campaignCheck,
+      Consumer<Boolean> onLedgerFlushed,
       Runnable onFailure) {
     this.context = context;
     this.directory = directory;
@@ -92,7 +94,9 @@ final class RaftSession implements Leader {
             context.loop(),
             () -> directory.getLog().getLastPosition().index(),
             () -> runStep(this::flushLog));
-    results = new CommitResults(directory, onLedgerFlushed);
+    results =
+        new CommitResults(
+            directory, hasResults -> onLedgerFlushed.accept(hasResults || isLeading()));
     // The results need not wait for the syncs of a snapshot.
     stateMachine =
         new BookingStateMachine(
@@ -109,7 +113,14 @@ final class RaftSession implements Leader {
     calls = new RaftCalls(node, context, restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
-        new Elections(node, directory.getLog(), context, calls, campaignTimer, bounds.position());
+        new Elections(
+            node,
+            directory.getLog(),
+            context,
+            calls,
+            campaignTimer,
+            campaignCheck,
+            bounds.position());
     SnapshotTransfer snapshotTransfer =
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
@@ -302,6 +313,10 @@ final class RaftSession implements Leader {
     if (status.leader() != null) {
       runStep(() -> transfer.beginTransfer(new Member(replica)));
     }
+  }
+
+  private boolean isLeading() {
+    return followers.isLeading();
   }
 
   private void recordTruncation(long index) {

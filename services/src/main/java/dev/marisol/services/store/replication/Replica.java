@@ -28,7 +28,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -64,7 +66,9 @@ public final class Replica {
   private @Nullable StartupGate gate;
   private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
-  private volatile Consumer<DataDirectory> ledgerListener = unused -> {};
+  private volatile BiConsumer<DataDirectory, Boolean> ledgerListener =
+      (unused, mayAcknowledge) -> {};
+  private volatile Predicate<DataDirectory> campaignCheck = unused -> true;
   private volatile @Nullable Consumer<Generations> generationListener;
   private Generations publishedGenerations = Generations.ORIGINAL;
 
@@ -125,10 +129,19 @@ public final class Replica {
 
   /**
    * Sets what runs on the replication loop after each step of a replica that has caught up, before
-   * the bookings of that step are acknowledged. Thread-safe.
+   * the bookings of that step are acknowledged. It is told whether this replica may acknowledge
+   * any. Thread-safe.
    */
-  public void setLedgerListener(Consumer<DataDirectory> listener) {
+  public void setLedgerListener(BiConsumer<DataDirectory, Boolean> listener) {
     ledgerListener = listener;
+  }
+
+  /**
+   * Sets what decides on the replication loop whether this replica may become a candidate.
+   * Thread-safe.
+   */
+  public void setCampaignCheck(Predicate<DataDirectory> check) {
+    campaignCheck = check;
   }
 
   /**
@@ -452,9 +465,10 @@ public final class Replica {
             openGate,
             bounds,
             statusListener,
-            () -> {
+            () -> campaignCheck.test(directory),
+            mayAcknowledge -> {
               if (session != null && session.isRecovered()) {
-                ledgerListener.accept(directory);
+                ledgerListener.accept(directory, mayAcknowledge);
                 publishGenerations();
               }
             },
