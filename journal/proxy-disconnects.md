@@ -19,8 +19,8 @@
 | Send a 100 or 103 as a probe | HTTP/1.0 forbids it, and a script that half-closes takes the first line for the answer |
 
 **Fix.** A closed socket answers data with a reset, and a half-closed one does not. Every response of the proxy begins with `HTTP/1.1 `, so after a FIN it sends those bytes early, one at a time,
-and leaves them out of the status line. Once a response has begun, its own writes do the same. The exception is a response without a length that pauses, such as an event stream: there the FIN
-is passed on after 50 ms, so a client that half-closes only then can still be cut. A leading zero for the next chunk's size would have been a probe too, but a body cut after it looks complete to lenient parsers.
+and leaves them out of the status line. Once a response has begun, its own writes do the same. The exception is a response that pauses, such as an event stream: there the FIN
+is passed on after 50 ms, or 3 s if it has a length (at first never, which a model tester found), so a client that half-closes only then can still be cut. A leading zero for the next chunk's size would have been a probe too, but a body cut after it looks complete to lenient parsers.
 
 A client that has left becomes a half-close towards an HTTP/1.1 upstream, which can still answer, so the permit of a server that keeps working ends exactly as before.
 If the upstream closes, or the stream is reset, the end of the work is unknown. A fixed 5 s would have made each early cancellation an overdue request, and let one client open a route's breaker.
@@ -48,4 +48,5 @@ The last row may be a real cost of up to 10%: the gate no longer sees when such 
 
 A model tester's upstream sent 2 MB and a Close frame, and closed its output. A slow client that still sent frames got 100,223 of 2,008,004 bytes. The tunnel closed the client's socket
 once the kernel had the bytes, and the client's next frame caused a reset that discarded them. Each direction now ends by a half-close, and a socket closes when both have, or at the idle timeout.
-`ClosingTest` has the test.
+That fix had a regression, which another model tester found: a peer that only writes never got an error after the other had gone. Its socket is now closed once it has acknowledged the FIN, and so every byte.
+`ClosingTest` has the tests.

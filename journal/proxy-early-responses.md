@@ -23,8 +23,19 @@ an HTTP/1.1 client's is discarded, and an HTTP/2 client gets that reset once the
 
 An HTTP/2 client may send END_STREAM some time after the last byte of its `Content-Length`. An upstream that answers and closes in between has the whole body, so that counts as sent.
 
-**Cost.** An upstream connection whose response overtook its request is not reused, as before. A server that ignores a large body, answers below 400 and closes now breaks the client's upload, as it
+**Cost.** An upstream connection whose response overtook a body of over 64 KiB is not reused. A server that ignores a large body, answers below 400 and closes now breaks the client's upload, as it
 does without a proxy. A TLS server that omits `close_notify` must send a length or chunks.
 
 **Tests.** `EarlyResponseTest`, `TlsTest`, and `RandomExchangesTest`, which compares both ends of 320 writes for each pair of protocols. With Netty's leak detector, that test also showed
 a leak of 18 KiB when `FrameJoiner` got a frame during its own removal from a closed channel (`FrameJoinerTest`).
+
+## What a model tester found in the first version
+
+| bug | cause | fix |
+|---|---|---|
+| A Node.js upstream still lost the last 50 kB of 20 in 20 acknowledged uploads | The proxy closed once the kernel had the last byte, and Node.js discards unread input at a FIN | The close is left to the server, for up to the idle timeout and 64 connections of each pool. The same holds for a pooled connection whose last body was large |
+| curl 7.88 lost 153 of 200 sheds over cleartext HTTP/2 (a regression) | It discards a response whose reset arrives in the same read | The reset follows after 1 s, or at once if half of the connection's streams are open |
+| Behind nginx, an early response without a length hung (a regression) | For HTTP/1.0 the close ends the body, and it waited for an upload that nginx had stopped | A half-close ends that body, and the upload goes on |
+| SIGTERM cut an acknowledged upload | The drain counted only client connections | It waits for such uploads |
+
+My tests had missed the first, because their upstream read to the end of the body whatever followed it.

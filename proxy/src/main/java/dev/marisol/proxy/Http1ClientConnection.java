@@ -47,6 +47,9 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   /** A response without a length that pauses for this long after a FIN awaits an event. */
   private static final long STREAM_PAUSE_MILLIS = 50;
 
+  /** One with a length loses no event to a client that has left, and may pause for longer. */
+  private static final long DOWNLOAD_PAUSE_MILLIS = 3000;
+
   private static final Problem MALFORMED =
       Problem.createBadRequest("the request is malformed, or its framing is ambiguous");
   private static final Problem LINE_TOO_LONG =
@@ -169,7 +172,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
       current.onInputClosed();
     } else if (!hasResponseBegun) {
       probeClient(current, /* nextDelayMillis= */ 1);
-    } else if (!hasResponseLength) {
+    } else {
       forwardInputEndIfPaused(current);
     }
   }
@@ -194,7 +197,7 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
             current.onInputClosed();
           }
         },
-        STREAM_PAUSE_MILLIS,
+        hasResponseLength ? DOWNLOAD_PAUSE_MILLIS : STREAM_PAUSE_MILLIS,
         MILLISECONDS);
   }
 
@@ -334,6 +337,16 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     writtenContentCount++;
     if (isLast && !isEndDeferred) {
       endExchange();
+    } else if (isLast && resetsOnClose) {
+      writer.awaitWrites().addListener(written -> endBodyByHalfClose(written.isSuccess()));
+    }
+  }
+
+  /** Ends an HTTP/1.0 body without a length while the request's body still arrives. */
+  private void endBodyByHalfClose(boolean isWritten) {
+    if (isWritten) {
+      setResetOnClose(false);
+      Transport.shutDownOutput(channel);
     }
   }
 

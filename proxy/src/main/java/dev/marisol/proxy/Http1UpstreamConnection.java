@@ -51,6 +51,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
   private boolean isKeptAlive;
   private boolean isReturning;
   private boolean isIdle;
+  private boolean isLingering;
   private boolean hasFailed;
   private long idleSinceNanos;
 
@@ -159,11 +160,55 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
         .addListener(
             written -> {
               if (current != null && listener == current && written.isSuccess()) {
+                endUpload();
                 current.onUploadEnd();
               } else if (listener == current) {
                 failStream();
               }
             });
+  }
+
+  /** The next request must not wait behind a large body that the server is still reading. */
+  private void endUpload() {
+    if (!isResponseComplete) {
+      abort();
+    } else if (isReusable() && !hasLargeBody()) {
+      isResponseComplete = false;
+      beginReturn();
+      loop.eventLoop.execute(this::endReturn);
+    } else {
+      linger();
+    }
+  }
+
+  private boolean isReusable() {
+    return isKeptAlive && isRequestComplete && !hasFailed && !isOutputClosed;
+  }
+
+  private boolean hasLargeBody() {
+    return writtenBodyBytes > Limits.MAX_BUFFERED_BYTES;
+  }
+
+  /** Gives up an idle connection, without cutting a body that the server may still be reading. */
+  void retire() {
+    if (hasLargeBody()) {
+      linger();
+    } else {
+      abort();
+    }
+  }
+
+  /** Leaves the close to the server. At a FIN, Node.js discards the body that it has not read. */
+  private void linger() {
+    listener = null;
+    isReturning = false;
+    leavePool();
+    if (channel.isActive()) {
+      isLingering = true;
+      idleSinceNanos = loop.getCoarseNanos();
+      setReading(true);
+      pool.addLingeringConnection(this);
+    }
   }
 
   @Override
@@ -269,24 +314,34 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     if (isSending()) {
       isResponseComplete = true;
       setReading(true);
-    } else if (isKeptAlive && isRequestComplete && !hasFailed && !isOutputClosed) {
-      listener = null;
-      isReturning = true;
-      setReading(true);
+    } else if (isReusable()) {
+      beginReturn();
+    } else if (writtenBodyBytes > 0 && !isOutputClosed) {
+      linger();
     } else {
       abort();
     }
   }
 
+  private void beginReturn() {
+    listener = null;
+    isReturning = true;
+    setReading(true);
+  }
+
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    // Only now is it known that no bytes follow the response.
+    endReturn();
+  }
+
+  /** Only after a read is it known that no bytes follow the response. */
+  private void endReturn() {
     if (isReturning && channel.isActive()) {
       isReturning = false;
       if (hasCurrentAddress()) {
         returnToPool();
       } else {
-        abort();
+        retire();
       }
     }
   }
@@ -337,6 +392,9 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     if (isIdle) {
       isIdle = false;
       pool.removeIdleConnection(this);
+    } else if (isLingering) {
+      isLingering = false;
+      pool.removeLingeringConnection(this);
     }
   }
 }

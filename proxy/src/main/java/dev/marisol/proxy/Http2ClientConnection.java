@@ -1,5 +1,6 @@
 package dev.marisol.proxy;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,9 @@ final class Http2ClientConnection extends Http2Endpoint {
    */
   private static final int CONNECTION_WINDOW_BYTES =
       2 * Limits.MAX_STREAMS_PER_CONNECTION * Limits.STREAM_WINDOW_BYTES;
+
+  /** curl 7.88 discards a response if it reads the stream's reset at the same time. */
+  private static final long RESET_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** The time for requests that crossed the first GOAWAY to arrive. */
   private static final long GOAWAY_DELAY_NANOS = SECONDS.toNanos(1);
@@ -103,9 +107,17 @@ final class Http2ClientConnection extends Http2Endpoint {
     public void endExchange() {
       detachListener();
       if (!isRequestComplete) {
-        Objects.requireNonNull(getLastWrite())
-            .addListener(written -> loop.eventLoop.execute(() -> sendReset(Http2Error.NO_ERROR)));
+        Objects.requireNonNull(getLastWrite()).addListener(written -> scheduleReset());
       }
+    }
+
+    private void scheduleReset() {
+      boolean hasFreeStreams =
+          connection.numActiveStreams() < Limits.MAX_STREAMS_PER_CONNECTION / 2;
+      loop.eventLoop.schedule(
+          () -> sendReset(Http2Error.NO_ERROR),
+          hasFreeStreams ? RESET_DELAY_NANOS : 0,
+          NANOSECONDS);
     }
 
     @Override

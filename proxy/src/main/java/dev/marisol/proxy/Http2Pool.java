@@ -13,16 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class Http2Pool {
   private final ProxyLoop loop;
   private final Upstream upstream;
-  private final int maxStreamCount;
   private final List<Http2UpstreamConnection> connections = new ArrayList<>();
   private final Queue<UpstreamListener> waiters = new ArrayDeque<>();
-  private int connectingCount;
+  private boolean isConnecting;
 
-  /** Each connection carries up to {@code maxStreamCount} requests at a time. */
-  Http2Pool(ProxyLoop loop, Upstream upstream, int maxStreamCount) {
+  Http2Pool(ProxyLoop loop, Upstream upstream) {
     this.loop = loop;
     this.upstream = upstream;
-    this.maxStreamCount = maxStreamCount;
   }
 
   /** Gives {@code listener} a stream, now or later, or tells it that there is none. */
@@ -36,11 +33,6 @@ final class Http2Pool {
     serveWaiters(); // A connection may have become usable again.
   }
 
-  /** Closes a connection that carries no request, and returns whether there was one. */
-  boolean tryCloseIdleConnection() {
-    return connections.stream().anyMatch(Http2UpstreamConnection::tryCloseIfIdle);
-  }
-
   private void serveWaiters() {
     while (!waiters.isEmpty()) {
       UpstreamListener listener = waiters.element();
@@ -49,20 +41,16 @@ final class Http2Pool {
         waiters.remove();
       } else if (connection != null) {
         connection.openStream(waiters.remove());
-      } else if (connectingCount == UpstreamPool.MAX_CONNECTING_COUNT
-          || connectingCount * maxStreamCount >= waiters.size()) {
-        return;
-      } else if (loop.tryReserveSocket(listener.getRequest())) {
-        connect();
       } else {
-        waiters.remove().onNotProcessed();
+        connect();
+        return;
       }
     }
   }
 
   private @Nullable Http2UpstreamConnection findConnection(ClientRequest request) {
     for (Http2UpstreamConnection connection : connections) {
-      if (connection.canOpenStream(request, maxStreamCount)) {
+      if (connection.canOpenStream(request)) {
         return connection;
       }
     }
@@ -70,21 +58,24 @@ final class Http2Pool {
   }
 
   private void connect() {
-    connectingCount++;
+    if (isConnecting) {
+      return;
+    }
+    isConnecting = true;
     Future<Channel> channel = upstream.connect(loop.eventLoop, /* usesHttp2= */ true);
     channel.addListener(
         unused -> {
           if (channel.isSuccess()) {
             Http2UpstreamConnection.install(channel.getNow(), loop, upstream, this::endHandshake);
           } else {
-            connectingCount--;
+            isConnecting = false;
             UpstreamPool.failWaiters(waiters);
           }
         });
   }
 
   private void endHandshake(@Nullable Http2UpstreamConnection connection) {
-    connectingCount--;
+    isConnecting = false;
     if (connection != null) {
       connections.add(connection);
       serveWaiters();

@@ -29,7 +29,7 @@ final class Http2UpstreamConnection extends Http2Endpoint {
    * Bounds the open streams plus those that the proxy has reset. Servers take many resets for an
    * attack, and end the connection: Netty's default allows 200.
    */
-  static final int MAX_STREAM_COUNT = 200;
+  private static final int MAX_STREAM_COUNT = 200;
 
   /** A connection with this many resets takes no more streams. */
   private static final int MAX_RESET_COUNT = MAX_STREAM_COUNT / 2;
@@ -126,6 +126,9 @@ final class Http2UpstreamConnection extends Http2Endpoint {
     private void endUpload(boolean isSent) {
       UpstreamListener current = detachListener();
       if (current != null && (isSent || resetError == Http2Error.NO_ERROR)) {
+        if (isSent) {
+          abort();
+        }
         current.onUploadEnd();
       } else if (current != null) {
         failStream(current);
@@ -261,11 +264,8 @@ final class Http2UpstreamConnection extends Http2Endpoint {
         && connection.local().lastStreamCreated() < Integer.MAX_VALUE - 2;
   }
 
-  /** Returns whether {@code request} may become one of up to {@code maxStreamCount} streams. */
-  boolean canOpenStream(ClientRequest request, int maxStreamCount) {
-    int streamCount = connection.numActiveStreams();
-    return streamCount < maxStreamCount
-        && streamCount + resetCount < MAX_STREAM_COUNT
+  boolean canOpenStream(ClientRequest request) {
+    return connection.numActiveStreams() + resetCount < MAX_STREAM_COUNT
         && resetCount < MAX_RESET_COUNT
         && !isUnresponsive()
         && isOpenForStreams()
@@ -295,8 +295,9 @@ final class Http2UpstreamConnection extends Http2Endpoint {
   /** Returns whether the connection is closed. */
   boolean checkTimeouts(long nowNanos) {
     resetStalledStreams();
-    if (resetCount >= MAX_RESET_COUNT || getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS) {
-      tryCloseIfIdle();
+    if (getIdleNanos(nowNanos) >= Limits.UPSTREAM_IDLE_NANOS
+        || (resetCount >= MAX_RESET_COUNT && connection.numActiveStreams() == 0)) {
+      channel.close();
     }
     if (channel.isActive() && nowNanos - livenessChangeNanos >= PROBE_DELAY_NANOS) {
       if (liveness == Liveness.AWAITED) {
@@ -309,15 +310,6 @@ final class Http2UpstreamConnection extends Http2Endpoint {
       }
     }
     return !channel.isActive();
-  }
-
-  /** Closes the connection if it is open and has no stream, and returns whether it did. */
-  boolean tryCloseIfIdle() {
-    boolean isIdle = channel.isActive() && connection.numActiveStreams() == 0;
-    if (isIdle) {
-      channel.close();
-    }
-    return isIdle;
   }
 
   @Override

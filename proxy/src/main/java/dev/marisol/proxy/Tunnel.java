@@ -9,7 +9,6 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpObjectDecoder;
 import io.netty.handler.codec.http.HttpObjectEncoder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 
@@ -67,6 +66,9 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!target.isActive()) {
       ReferenceCountUtil.release(message);
+      if (Transport.isOutputDelivered(source)) {
+        source.close(); // A peer that only writes learns of the end from a reset.
+      }
       return;
     }
     progressNanos = loop.getCoarseNanos();
@@ -98,7 +100,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    target.config().setAutoRead(true); // Its input is discarded until its own close.
+    target.config().setAutoRead(true); // Its input is discarded from now on.
     endInput();
   }
 
@@ -110,10 +112,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   }
 
   private void shutDownTarget() {
-    SslHandler tls = target.pipeline().get(SslHandler.class);
-    (tls == null ? target.newSucceededFuture() : tls.closeOutbound())
-        .addListener(
-            written -> target.shutdownOutput().addListener(closed -> closeIfShutDown(target)));
+    Transport.shutDownOutput(target).addListener(closed -> closeIfShutDown(target));
   }
 
   private static void closeIfShutDown(DuplexChannel channel) {

@@ -192,6 +192,7 @@ final class UpstreamCall implements UpstreamListener {
 
   @Override
   public void onUploadEnd() {
+    stream = null;
     exchange.onUploadEnd();
   }
 

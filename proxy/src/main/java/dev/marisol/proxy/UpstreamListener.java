@@ -27,7 +27,7 @@ interface UpstreamListener extends StreamListener {
 
   /**
    * Called after {@link UpstreamStream#awaitRequestSent}, or if the server has completed its
-   * response and declares that it needs no more of the request.
+   * response and declares that it needs no more of the request. The stream has then ended.
    */
   void onUploadEnd();
 

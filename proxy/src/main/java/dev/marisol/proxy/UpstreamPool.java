@@ -8,8 +8,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one event loop to one upstream. */
@@ -22,10 +24,13 @@ final class UpstreamPool {
    * A burst of HTTP/2 streams would otherwise open a connection for each, and overflow the server's
    * accept queue. The rest take the next connection that is free.
    */
-  static final int MAX_CONNECTING_COUNT = 128;
+  private static final int MAX_CONNECTING_COUNT = 128;
 
   /** The limit of nginx for one header field. */
-  private static final int MAX_SHARED_HEAD_BYTES = 8 << 10;
+  private static final int MAX_SMALL_HEAD_BYTES = 8 << 10;
+
+  /** Some servers never close an idle connection, and each one holds a thread in others. */
+  private static final int MAX_LINGERING_COUNT = 64;
 
   final Upstream upstream;
   private final ProxyLoop loop;
@@ -33,17 +38,20 @@ final class UpstreamPool {
   /** The most recently used connection is first, so that the surplus expires. */
   private final Deque<Http1UpstreamConnection> idleConnections = new ArrayDeque<>();
 
+  /** Those that take no more requests, but whose server may still read a body. Oldest first. */
+  private final Set<Http1UpstreamConnection> lingeringConnections = new LinkedHashSet<>();
+
   private final Queue<UpstreamListener> http1Waiters = new ArrayDeque<>();
   private int connectingCount;
 
-  private final Http2Pool sharedPool;
-  private final Http2Pool exclusivePool;
+  private final Http2Pool smallRequestPool;
+  private final Http2Pool largeRequestPool;
 
   UpstreamPool(ProxyLoop loop, Upstream upstream) {
     this.loop = loop;
     this.upstream = upstream;
-    sharedPool = new Http2Pool(loop, upstream, Http2UpstreamConnection.MAX_STREAM_COUNT);
-    exclusivePool = new Http2Pool(loop, upstream, /* maxStreamCount= */ 1);
+    smallRequestPool = new Http2Pool(loop, upstream);
+    largeRequestPool = new Http2Pool(loop, upstream);
     loop.addMember(LoopMember.of(this::closeExpiredConnections));
   }
 
@@ -51,11 +59,11 @@ final class UpstreamPool {
   void openStream(UpstreamListener listener) {
     ClientRequest request = listener.getRequest();
     if (loop.controls.settings.upstreams().usesHttp2() && !request.isWebSocket()) {
-      (needsOwnConnection(request) ? exclusivePool : sharedPool).openStream(listener);
+      (isLarge(request) ? largeRequestPool : smallRequestPool).openStream(listener);
       return;
     }
     while (!idleConnections.isEmpty() && !idleConnections.getFirst().hasCurrentAddress()) {
-      idleConnections.getFirst().abort();
+      idleConnections.getFirst().retire();
     }
     Http1UpstreamConnection idle = idleConnections.peekFirst();
     if (idle != null) {
@@ -65,7 +73,7 @@ final class UpstreamPool {
         idleConnections.removeFirst().openStream(listener, mayBeStale);
         return;
       }
-      idleConnections.getLast().abort(); // The new connection replaces it.
+      idleConnections.getLast().retire(); // The new connection replaces it.
     }
     if (connectingCount == MAX_CONNECTING_COUNT) {
       listener.setWaitingInPool(true);
@@ -79,20 +87,24 @@ final class UpstreamPool {
 
   /**
    * Some servers end a whole HTTP/2 connection for a head that is too large. In others, one large
-   * body that the application does not read uses up the connection's window.
+   * body that the application does not read uses up the connection's window. So large requests
+   * share connections only with each other.
    */
-  private static boolean needsOwnConnection(ClientRequest request) {
+  private static boolean isLarge(ClientRequest request) {
     HttpRequest head = request.head();
-    return head.uri().length() + HeaderList.of(head).getEncodedLength() > MAX_SHARED_HEAD_BYTES
+    return head.uri().length() + HeaderList.of(head).getEncodedLength() > MAX_SMALL_HEAD_BYTES
         || (request.hasBody() && HttpUtil.getContentLength(head, 0L) > Limits.MAX_BUFFERED_BYTES);
   }
 
   /** Closes a connection that carries no request, and returns whether there was one. */
   boolean tryCloseIdleConnection() {
-    if (idleConnections.isEmpty()) {
-      return exclusivePool.tryCloseIdleConnection();
+    if (!idleConnections.isEmpty()) {
+      idleConnections.getLast().abort();
+    } else if (!lingeringConnections.isEmpty()) {
+      getOldestLingering().abort();
+    } else {
+      return false;
     }
-    idleConnections.getLast().abort();
     return true;
   }
 
@@ -160,12 +172,31 @@ final class UpstreamPool {
     }
   }
 
+  void addLingeringConnection(Http1UpstreamConnection connection) {
+    lingeringConnections.add(connection);
+    if (lingeringConnections.size() > MAX_LINGERING_COUNT) {
+      getOldestLingering().abort();
+    }
+  }
+
+  void removeLingeringConnection(Http1UpstreamConnection connection) {
+    lingeringConnections.remove(connection);
+  }
+
+  private Http1UpstreamConnection getOldestLingering() {
+    return lingeringConnections.iterator().next();
+  }
+
   private void closeExpiredConnections(long nowNanos) {
     while (!idleConnections.isEmpty()
         && nowNanos - idleConnections.getLast().getIdleSinceNanos() >= Limits.UPSTREAM_IDLE_NANOS) {
-      idleConnections.removeLast().abort();
+      idleConnections.getLast().retire();
     }
-    sharedPool.checkTimeouts(nowNanos);
-    exclusivePool.checkTimeouts(nowNanos);
+    while (!lingeringConnections.isEmpty()
+        && nowNanos - getOldestLingering().getIdleSinceNanos() >= loop.idleTimeoutNanos) {
+      getOldestLingering().abort();
+    }
+    smallRequestPool.checkTimeouts(nowNanos);
+    largeRequestPool.checkTimeouts(nowNanos);
   }
 }

@@ -4,15 +4,15 @@ import io.netty.handler.codec.http.HttpRequest;
 
 /**
  * The stream of one attempt at an upstream. If the response ends while {@link #isSending}, the
- * stream stays open for the rest of the request, and its listener must {@link #abort} it at last.
+ * stream stays open for the rest of the request.
  */
 interface UpstreamStream extends MessageStream<HttpRequest> {
   /** Returns whether a part of the request's body has not been written to the socket yet. */
   boolean isSending();
 
   /**
-   * Calls {@link UpstreamListener#onUploadEnd} once the request, which must be complete, has been
-   * written to the socket.
+   * Ends the stream, and calls {@link UpstreamListener#onUploadEnd}, once the request, which must
+   * be complete, has been written to the socket.
    */
   void awaitRequestSent();
 

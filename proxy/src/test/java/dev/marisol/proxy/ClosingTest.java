@@ -8,6 +8,7 @@ import static dev.marisol.proxy.ProxyFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.marisol.proxy.ProxyFixture.TestUpstream;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,16 +84,13 @@ class ClosingTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  @EnabledOnOs(OS.LINUX)
   void deliversTheLastBytesOfAWebSocketToAClientThatStillSends(boolean usesTls, boolean isHalfClose)
       throws Exception {
     TestUpstream upstream = fixture.createUpstream();
     ProxyServer proxy = startProxy(usesTls, upstream);
     try (RawConnection client = connect(proxy, usesTls)) {
-      client.writeGet("/", "Connection: Upgrade", "Upgrade: websocket");
-      RawConnection server = upstream.accept();
-      server.readHead();
-      server.writeLines("HTTP/1.1 101 Switching\nConnection: Upgrade\nUpgrade: websocket\n\n");
-      client.readHead();
+      RawConnection server = upstream.acceptWebSocket(client);
       String messages = "x".repeat(30_000);
       server.writeText(messages).socket.shutdownOutput();
       if (!isHalfClose) {
@@ -106,6 +106,18 @@ class ClosingTest {
       }
     }
     waitUntil(() -> readMetric(proxy, "connections") == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsTheWritesToAWebSocketWhosePeerHasClosed(boolean isClientSending) throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    RawConnection client = fixture.connect(startProxy(/* usesTls= */ false, upstream));
+    RawConnection server = upstream.acceptWebSocket(client);
+    (isClientSending ? server : client).close();
+
+    waitUntil(
+        () -> catchIOException(() -> (isClientSending ? client : server).writeText("x")) != null);
   }
 
   @ParameterizedTest

@@ -57,6 +57,18 @@ class DisconnectTest {
     assertThat(server.readUntilClosed()).isEmpty();
   }
 
+  @Test
+  void forwardsADisconnectFromADownloadThatHasStopped() throws IOException {
+    RawConnection client = connect(Hop.HTTP1).writeGet("/export");
+    RawConnection server = upstream.accept();
+    server.readHead();
+    server.writeLines("HTTP/1.1 200 OK\nContent-Length: 4\n\n");
+    client.readHead();
+    client.close();
+
+    assertThat(server.readUntilClosed()).isEmpty();
+  }
+
   /** Like Node.js, this upstream would take a half-close for a disconnect. */
   @ParameterizedTest
   @EnumSource

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** An upstream answers before it has read the request's body. */
@@ -52,7 +53,48 @@ class EarlyResponseTest {
 
     client.writeText("seat").writeGet("/next");
     assertThat(server.readBody(request)).isEqualTo("seat");
-    assertThat(upstream.accept().readHead().line()).startsWith("GET /next");
+    // The next request may come before this connection is back in the pool.
+    upstream.serve((head, other) -> other.writeOk("next"));
+    var unused =
+        runInBackground(
+            () -> {
+              server.readHead();
+              return server.writeOk("next");
+            });
+    assertThat(client.readMessageBody()).isEqualTo("next");
+  }
+
+  /** Node.js would take a close for a disconnect, and discard the part that it has not read. */
+  @ParameterizedTest
+  @CsvSource({"4, keep-alive", "4, close", "100000, keep-alive"})
+  void leavesTheConnectionOpenAfterTheLastByteOfAnAcknowledgedBody(int length, String option)
+      throws Exception {
+    RawConnection client = startUpload(Hop.HTTP1, length);
+    RawConnection server = upstream.accept();
+    Head request = server.readHead();
+    server.writeLines("HTTP/1.1 202 OK\nConnection: " + option + "\nContent-Length: 0\n\n");
+    client.readStatus();
+    client.writeText("x".repeat(length));
+
+    server.readBody(request);
+    Thread.sleep(100);
+    assertThat(server.isInputClosed()).isFalse();
+  }
+
+  @Test
+  void endsAnHttp10BodyWithoutALengthBeforeTheUploadEnds() throws IOException {
+    RawConnection client =
+        fixture
+            .connect(fixture.startProxy(Hop.HTTP1, upstream))
+            .writeLines("POST / HTTP/1.0\nContent-Length: 4\n\n");
+    RawConnection server = upstream.accept();
+    Head request = server.readHead();
+    server.writeLines("HTTP/1.1 302 Found\nTransfer-Encoding: chunked\n\n2\nab\n0\n\n");
+    client.readHead();
+    assertThat(client.readUntilClosed()).isEqualTo("ab");
+
+    client.writeText("seat");
+    assertThat(server.readBody(request)).isEqualTo("seat");
   }
 
   /** The body exceeds the sockets' buffers, so the proxy holds its end when the client closes. */
@@ -139,8 +181,9 @@ class EarlyResponseTest {
   }
 
   @Test
-  void closesTheHttp2StreamOfARefusedUpload() throws IOException {
+  void closesTheHttp2StreamOfARefusedUploadAfterADelay() throws IOException {
     upstream.serve((head, server) -> server.writeLines("HTTP/1.1 401 No\nContent-Length: 0\n\n"));
+    long startNanos = System.nanoTime();
     RawConnection client =
         Http2Frames.startClient(fixture.connect(fixture.startProxy(Hop.HTTP2, upstream)))
             .writeText(
@@ -150,6 +193,7 @@ class EarlyResponseTest {
     Http2Frames.readFrame(client, Http2FrameTypes.HEADERS);
     assertThat(Http2Frames.readFrame(client, Http2FrameTypes.RST_STREAM).getValue())
         .isEqualTo(Http2Error.NO_ERROR.code());
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(SECONDS.toNanos(1));
   }
 
   @Test

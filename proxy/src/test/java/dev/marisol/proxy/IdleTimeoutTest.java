@@ -77,14 +77,8 @@ class IdleTimeoutTest {
   @Test
   void closesAWebSocketOnlyOnceBothDirectionsAreIdle() throws Exception {
     TestUpstream upstream = fixture.createUpstream();
-    RawConnection client =
-        fixture
-            .connect(startProxy(upstream))
-            .writeGet("/", "Connection: Upgrade", "Upgrade: websocket");
-    RawConnection server = upstream.accept();
-    server.readHead();
-    server.writeLines("HTTP/1.1 101 Switching\nConnection: Upgrade\nUpgrade: websocket\n\n");
-    client.readHead();
+    RawConnection client = fixture.connect(startProxy(upstream));
+    RawConnection server = upstream.acceptWebSocket(client);
     for (int index = 0; index < SLOW_READ_COUNT; index++) {
       server.writeText("x");
       assertThat(client.readText(1)).isEqualTo("x");

@@ -100,6 +100,16 @@ final class ProxyFixture implements AfterEachCallback {
       return register(new RawConnection(socket.accept()));
     }
 
+    /** Upgrades {@code client}, whose proxy leads here, and returns the server's end. */
+    RawConnection acceptWebSocket(RawConnection client) throws IOException {
+      client.writeGet("/", "Connection: Upgrade", "Upgrade: websocket");
+      RawConnection server = accept();
+      server.readHead();
+      server.writeLines("HTTP/1.1 101 Switching\nConnection: Upgrade\nUpgrade: websocket\n\n");
+      client.readHead();
+      return server;
+    }
+
     TestUpstream serve(Responder responder) throws IOException {
       return serveConnections(
           connection -> {

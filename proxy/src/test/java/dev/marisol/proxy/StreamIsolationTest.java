@@ -125,17 +125,16 @@ class StreamIsolationTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Cookie: #\n", "Content-Length: 1000000\n"})
-  void givesALargeHeadOrBodyAConnectionOfItsOwn(String header) throws IOException {
+  void keepsLargeHeadsAndBodiesTogetherOnAnotherConnection(String header) throws IOException {
     fixture.connect(proxy).writeLines(WRITE);
     readFrame(Http2Frames.startServer(upstream.accept()), Http2FrameTypes.DATA);
 
-    fixture
-        .connect(proxy)
-        .writeLines("POST / HTTP/1.1\nHost: a\n" + header.replace("#", "x".repeat(9000)) + "\n");
-    assertThat(
-            readFrame(Http2Frames.startServer(upstream.accept()), Http2FrameTypes.HEADERS)
-                .streamId())
-        .isPositive();
+    String request = "POST / HTTP/1.1\nHost: a\n" + header.replace("#", "x".repeat(9000)) + "\n";
+    fixture.connect(proxy).writeLines(request);
+    RawConnection server = Http2Frames.startServer(upstream.accept());
+    int firstId = readFrame(server, Http2FrameTypes.HEADERS).streamId();
+    fixture.connect(proxy).writeLines(request);
+    assertThat(readFrame(server, Http2FrameTypes.HEADERS).streamId()).isGreaterThan(firstId);
   }
 
   @Test
