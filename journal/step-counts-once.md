@@ -49,4 +49,4 @@ Mostly 401s after the fault made a run `invalid`, since the token might have exp
 `ServiceSessionTest`, whose two expected failures now pass, and `ServiceLogAgreementTest`. That runs seeded scenarios against a mock on a simulated clock, and compares the verdict and every count with the mock's own log.
 On 0.5.0, 20 of its 64 seeds fail on the verdict alone. Its expected failure is the fixed token.
 
-Of 1,200 seeds, all agreed in every count. One recovered run was `invalid`, because nearly all of its journeys finished after the measured period.
+Of 1,200 seeds, all agreed in every count. One recovered run was `invalid`, because nearly all of its journeys finished after the measured period. The checker now counts those.

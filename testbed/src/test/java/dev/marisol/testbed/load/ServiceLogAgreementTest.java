@@ -80,8 +80,9 @@ class ServiceLogAgreementTest {
    */
   private record Incident(Failure failure, int failingPercent, boolean isLasting) {}
 
+  /** With seed 295, nearly all journeys finish after the measured period. */
   static IntStream listSeeds() {
-    return IntStream.range(0, SEED_COUNT);
+    return IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(295));
   }
 
   @ParameterizedTest
