@@ -91,6 +91,15 @@ class LauncherIT {
     assertThat(runCommand(0, launcher, "--version")).doesNotContain("building");
     String settings =
         runCommand(0, "env", "MARISOL_JAVA_OPTS=-XshowSettings:properties", launcher, "--version");
+    assertThat(
+            runCommand(
+                0,
+                "env",
+                "MARISOL_JAVA_OPTS=-XX:+PrintCommandLineFlags",
+                launcher,
+                "run",
+                "--help"))
+        .contains("MaxNewSize=" + (256 << 20));
     Path jar = Path.of(StringUtils.substringBetween(settings, "java.class.path = ", "\n"));
     Instant buildTime =
         Files.getLastModifiedTime(jar.getParent().getParent().resolveSibling("launcher.stamp"))
