@@ -2,15 +2,12 @@ package dev.marisol.testbed.repair;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.services.store.replication.ReplicaPhase;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.fault.LatestSamples;
-import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.repair.RepairPlanner.Move;
 import dev.marisol.testbed.repair.RepairReport.MemberSilence;
 import java.time.Duration;
@@ -21,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.Validate;
@@ -36,23 +34,7 @@ import org.apache.commons.lang3.Validate;
 public final class RepairCoordinator {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A host without a report for this long takes no replica, and its silences no longer count. */
-  private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-  /** A running replica is moved only while no member of its shard is silent for longer. */
-  private static final long MAX_HEALTHY_SILENCE_NANOS = MILLISECONDS.toNanos(500);
-
-  /** By then a leader's report shows whether a replica that has moved is silent. */
-  private static final long RETIREMENT_DELAY_NANOS =
-      REPORT_TIMEOUT_NANOS + MAX_HEALTHY_SILENCE_NANOS;
-
   private static final long SAVE_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
-  private static final long LEARNER_RESTART_DELAY_NANOS = SECONDS.toNanos(10);
-
-  /** A learner that copies no booking and is not admitted for this long is ended. */
-  private static final long INITIAL_STALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
-
-  private static final long MAX_STALL_TIMEOUT_NANOS = MINUTES.toNanos(10);
 
   /** Receives each replica whose location has changed, after its process and address have. */
   @FunctionalInterface
@@ -60,30 +42,20 @@ public final class RepairCoordinator {
     void onReplicaMoved(int node, int generation);
   }
 
-  private record ReceivedReport(RepairReport report, long arrivalNanos) {}
-
   private final Topology topology;
   private final EventLoop loop;
   private final ReplicaControl cluster;
   private final LatestSamples samples;
   private final List<MoveListener> listeners = new ArrayList<>();
-  private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
-  private final Map<Integer, Integer> learnerGenerationsByNode;
-
-  /** Of the learners that have a process, or are about to. */
-  private final Map<Integer, LearnerProgress> progressByNode = new TreeMap<>();
-
-  /** The learners that have died or stalled, cannot write or have found a foreign directory. */
-  private final Set<Integer> failingLearners = new TreeSet<>();
+  private final HostReports reports;
+  private final Learners learners;
+  private final ReplacedDirectories directories;
 
   /** The replicas that are due for a repair or a move, and for which no host has room. */
   private final Set<Integer> unplacedNodes = new TreeSet<>();
 
   /** By shard, since when this host has heard from a leader of it without a gap. */
   private final Map<Integer, Long> reachableSinceNanos = new TreeMap<>();
-
-  /** The replicas on other hosts of which this host may still have a directory, and since when. */
-  private final Map<Integer, Long> unretiredSinceNanos = new TreeMap<>();
 
   private RepairSettings settings;
   private ReplicaLocations locations;
@@ -111,13 +83,16 @@ public final class RepairCoordinator {
     this.samples = samples;
     locations = saved.locations();
     provenLocations = locations;
-    learnerGenerationsByNode = new TreeMap<>(saved.learnerGenerationsByNode());
+    reports = new HostReports(topology, loop);
+    learners =
+        new Learners(
+            saved.learnerGenerationsByNode(), loop, cluster, reports, new LearnerListener());
+    directories = new ReplacedDirectories(topology, loop, cluster, samples);
     ownReport = saved;
     IntStream.range(0, settings.countHosts())
-        .filter(host -> host != settings.localHost())
-        .forEach(
-            host ->
-                listReplicas(host).forEach(node -> unretiredSinceNanos.put(node, loop.nanoTime())));
+        .boxed()
+        .flatMap(host -> listReplicas(host).stream())
+        .forEach(this::recordLocation);
   }
 
   /** Adopts settings that differ only by further hosts. */
@@ -134,9 +109,7 @@ public final class RepairCoordinator {
    * then need it to start.
    */
   public void resumeLearners() {
-    Map.copyOf(learnerGenerationsByNode)
-        .forEach(
-            (node, generation) -> launchLearner(node, generation, INITIAL_STALL_TIMEOUT_NANOS));
+    learners.getGenerations().forEach(learners::startLearner);
   }
 
   /** Begins to plan repairs, and to offer this host for them. Called once its nodes run. */
@@ -170,7 +143,7 @@ public final class RepairCoordinator {
     } catch (IllegalArgumentException outOfBounds) {
       return;
     }
-    recordReport(host, report);
+    reports.recordReport(host, report);
     adoptLocations(
         report.locations(),
         report.locations().filterNodes(node -> isConfirmed.test(topology.getShard(node))));
@@ -207,7 +180,8 @@ public final class RepairCoordinator {
     ReplicaLocations changed = locations.withRetirement(host, isRetired);
     RepairPlanner planner = new RepairPlanner(settings, changed);
     for (int node : isRetired ? listReplicas(host) : List.<Integer>of()) {
-      if (!planner.hasRoomForEvacuation(topology.getShard(node), listHostsWithRoom())) {
+      if (!planner.hasRoomForEvacuation(
+          topology.getShard(node), reports.listHostsWithRoom(learner -> false))) {
         throw new IllegalArgumentException(describeLackOfRoom(node) + "; nothing was changed");
       }
     }
@@ -217,7 +191,8 @@ public final class RepairCoordinator {
   /** Returns a line for each learner, each replica that cannot be rebuilt and each retired host. */
   public List<String> describeRepairs() {
     List<String> lines = new ArrayList<>();
-    listRecentReports()
+    reports
+        .listRecentReports()
         .forEach(
             (host, report) ->
                 new TreeSet<>(report.learnerGenerationsByNode().keySet())
@@ -253,7 +228,8 @@ public final class RepairCoordinator {
     RepairPlanner planner = new RepairPlanner(settings, locations);
     Map<Integer, MemberSilence> silencesByShard = new TreeMap<>();
     Set<Integer> learnerNodes = new TreeSet<>();
-    listRecentReports()
+    reports
+        .listRecentReports()
         .forEach(
             (host, report) -> {
               report
@@ -276,7 +252,7 @@ public final class RepairCoordinator {
     for (MemberSilence silence : silencesByShard.values()) {
       // A silent replica must not wait for another's learner, whose admission needs it.
       int shard = topology.getShard(silence.node());
-      if (isHealthy(silence)
+      if (silence.isHealthy()
           ? learnerNodes.stream().noneMatch(node -> topology.getShard(node) == shard)
           : !learnerNodes.contains(silence.node())) {
         planShard(planner, silence, delay.toNanos());
@@ -290,22 +266,19 @@ public final class RepairCoordinator {
    */
   private void planShard(RepairPlanner planner, MemberSilence silence, long delayNanos) {
     int shard = topology.getShard(silence.node());
-    List<Integer> hosts = new ArrayList<>(listHostsWithRoom());
-    if (settings.countHosts() > 1) {
-      hosts.removeIf(host -> hasLearnerOfShard(host, shard));
-    }
+    List<Integer> hosts =
+        reports.listHostsWithRoom(
+            learner -> settings.countHosts() > 1 && topology.getShard(learner) == shard);
     Optional<Move> move;
     boolean isDue;
-    if (!isHealthy(silence)) {
+    if (!silence.isHealthy()) {
       // A leader that has yet to hear of the node's last move reports the silence before it.
       if (silence.generation() < locations.getGeneration(silence.node())) {
         return;
       }
       // The learner of another member gives way if it has the only room: it needs the silent one.
       List<Integer> preemptibleHosts =
-          listHostsWithRoom().stream()
-              .filter(host -> !getLearners(host).contains(silence.node()))
-              .toList();
+          reports.listHostsWithRoom(learner -> learner == silence.node());
       move =
           planner
               .planRebuild(silence.node(), hosts)
@@ -333,148 +306,28 @@ public final class RepairCoordinator {
     }
   }
 
-  /**
-   * Sets aside the directories of a shard's moved replicas once its leader hears from every member.
-   * Until a successor has caught up, such a directory may be the only one with some bookings.
-   */
-  private void retireDirectories(MemberSilence silence) {
-    int shard = topology.getShard(silence.node());
-    for (int node : List.copyOf(unretiredSinceNanos.keySet())) {
-      int generation = locations.getGeneration(node);
-      if (topology.getShard(node) == shard
-          && isHealthy(silence)
-          && loop.nanoTime() - requireNonNull(unretiredSinceNanos.get(node))
-              >= RETIREMENT_DELAY_NANOS
-          && !learnerGenerationsByNode.containsKey(node)
-          && samples
-              .findRecentSample(node)
-              .filter(sample -> sample.getValue(Metric.STORE_RECOVERING) != 0)
-              .isEmpty()) {
-        unretiredSinceNanos.remove(node);
-        cluster.retireDirectory(node, generation);
-      }
-    }
-  }
-
-  private static boolean isHealthy(MemberSilence silence) {
-    return silence.durationNanos() <= MAX_HEALTHY_SILENCE_NANOS;
-  }
-
   private void startLearner(int node, MemberSilence silence) {
     int minGeneration =
-        listRecentReports().values().stream()
+        reports.listRecentReports().values().stream()
             .mapToInt(report -> report.learnerGenerationsByNode().getOrDefault(node, 0))
             .reduce(silence.node() == node ? silence.generation() : 0, Math::max);
     int generation =
         ReplicaLocations.createNextGeneration(
             locations.getGeneration(node), minGeneration, settings.localHost());
     if (settings.countHosts() > 1) {
-      List.copyOf(learnerGenerationsByNode.keySet()).stream()
+      learners.getGenerations().keySet().stream()
           .filter(other -> topology.getShard(other) == topology.getShard(node))
-          .forEach(this::cancelLearner);
+          .forEach(learners::cancelLearner);
     }
-    learnerGenerationsByNode.put(node, generation);
-    launchLearner(node, generation, INITIAL_STALL_TIMEOUT_NANOS);
+    learners.startLearner(node, generation);
   }
 
-  /**
-   * The generation is saved first: once the shard has admitted it, it must outlast a crash.
-   *
-   * @param stallTimeoutNanos doubles with each stall, since loading a large directory looks like
-   *     one
-   */
-  private void launchLearner(int node, int generation, long stallTimeoutNanos) {
-    LearnerProgress progress = new LearnerProgress(loop.nanoTime());
-    progressByNode.put(node, progress);
-    publishReport();
-    cluster.saveRepairs(
-        ownReport.withLocations(provenLocations),
-        isSaved -> {
-          if (!progress.equals(progressByNode.get(node))) {
-            return;
-          }
-          if (!isSaved) {
-            failLearner(node, progress, stallTimeoutNanos);
-            return;
-          }
-          cluster.startLearner(
-              node,
-              generation,
-              sample -> {
-                if (progress.equals(progressByNode.get(node))) {
-                  progress.recordSample(sample, loop.nanoTime());
-                  handleLearnerSample(node, generation, sample);
-                }
-              },
-              () -> failLearner(node, progress, stallTimeoutNanos));
-        });
-    watchLearner(node, progress, stallTimeoutNanos);
+  private void retireDirectories(MemberSilence silence) {
+    directories.retireDirectories(silence, locations, learners.getGenerations().keySet());
   }
 
-  /** Only the time in which its shard could admit a learner counts toward its stall. */
-  private void watchLearner(int node, LearnerProgress progress, long stallTimeoutNanos) {
-    if (!progress.equals(progressByNode.get(node))) {
-      return;
-    }
-    if (findSilence(node)
-        .filter(silence -> isHealthy(silence) || silence.node() == node)
-        .isEmpty()) {
-      progress.restartTimeout(loop.nanoTime());
-    }
-    if (progress.getStallNanos(loop.nanoTime()) >= stallTimeoutNanos) {
-      cluster.stopLearner(node);
-      failLearner(node, progress, Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS));
-    } else {
-      loop.schedule(POLL_INTERVAL_NANOS, () -> watchLearner(node, progress, stallTimeoutNanos));
-    }
-  }
-
-  /**
-   * Lets another host overtake the learner, and starts it again later. A shard that by then hears
-   * from all its members has not admitted it, so it is dropped, and planned anew if it is needed.
-   */
-  private void failLearner(int node, LearnerProgress progress, long stallTimeoutNanos) {
-    if (!progressByNode.remove(node, progress)) {
-      return;
-    }
-    int generation = requireNonNull(learnerGenerationsByNode.get(node));
-    failingLearners.add(node);
-    loop.schedule(
-        LEARNER_RESTART_DELAY_NANOS,
-        () -> {
-          if (!hasLearner(node, generation) || progressByNode.containsKey(node)) {
-            return;
-          }
-          if (findSilence(node).filter(RepairCoordinator::isHealthy).isPresent()) {
-            cancelLearner(node);
-            saveRepairs();
-          } else {
-            launchLearner(node, generation, stallTimeoutNanos);
-          }
-        });
-  }
-
-  private void cancelLearner(int node) {
-    cluster.stopLearner(node);
-    removeLearner(node);
-    if (settings.getHost(node, locations) != settings.localHost()) {
-      unretiredSinceNanos.put(node, loop.nanoTime());
-    }
-  }
-
-  private void handleLearnerSample(int node, int generation, Sample sample) {
-    long phaseCode = sample.getValue(Metric.STORE_PHASE);
-    if (phaseCode == ReplicaPhase.MEMBER.getCode()) {
-      ReplicaLocations admitted = ReplicaLocations.ORIGINAL.withGeneration(node, generation);
-      adoptLocations(admitted, admitted);
-    } else if (phaseCode == ReplicaPhase.RETIRED.getCode()) {
-      cancelLearner(node);
-      saveRepairs();
-    } else if (sample.getValue(Metric.STORE_DIRECTORY_CONFLICT) != 0) {
-      failingLearners.add(node);
-    } else {
-      failingLearners.remove(node);
-    }
+  private void recordLocation(int node) {
+    directories.recordLocation(node, settings.getHost(node, locations) == settings.localHost());
   }
 
   /** Merges {@code reported} into the locations. {@code proven} is a part of it. */
@@ -492,58 +345,20 @@ public final class RepairCoordinator {
       if (generation == previous.getGeneration(node)) {
         continue;
       }
-      int learnerGeneration = learnerGenerationsByNode.getOrDefault(node, Integer.MAX_VALUE);
-      if (learnerGeneration < generation) {
-        cluster.stopLearner(node);
-      } else if (learnerGeneration == generation) {
+      if (learners.finishLearner(node, generation)) {
         provenLocations = provenLocations.withGeneration(node, generation);
       }
-      if (learnerGeneration <= generation) {
-        removeLearner(node);
-      }
-      if (ReplicaLocations.getHost(generation) == settings.localHost()) {
-        unretiredSinceNanos.remove(node);
-      } else {
-        unretiredSinceNanos.put(node, loop.nanoTime());
-      }
+      recordLocation(node);
       cluster.moveReplica(node, generation);
       listeners.forEach(listener -> listener.onReplicaMoved(node, generation));
     }
     saveRepairs();
   }
 
-  private boolean hasLearnerOfShard(int host, int shard) {
-    return getLearners(host).stream().anyMatch(node -> topology.getShard(node) == shard);
-  }
-
-  private Set<Integer> getLearners(int host) {
-    return requireNonNull(reportsByHost.get(host)).report().learnerGenerationsByNode().keySet();
-  }
-
-  /** Returns the longest silence that a leader of the shard of {@code node} has lately reported. */
-  private Optional<MemberSilence> findSilence(int node) {
-    return listRecentReports().values().stream()
-        .flatMap(report -> report.silences().stream())
-        .filter(silence -> topology.getShard(silence.node()) == topology.getShard(node))
-        .findFirst();
-  }
-
-  private boolean hasLearner(int node, int generation) {
-    return learnerGenerationsByNode.getOrDefault(node, 0) == generation;
-  }
-
-  private void removeLearner(int node) {
-    learnerGenerationsByNode.remove(node);
-    progressByNode.remove(node);
-    failingLearners.remove(node);
-  }
-
   /** It tries until a write succeeds. Meanwhile a start has the previous state, and catches up. */
   private void saveRepairs() {
-    publishReport();
     int saveNumber = ++saveCount;
-    cluster.saveRepairs(
-        ownReport.withLocations(provenLocations),
+    trySaveRepairs(
         isSaved -> {
           if (!isSaved) {
             loop.schedule(
@@ -555,6 +370,11 @@ public final class RepairCoordinator {
                 });
           }
         });
+  }
+
+  private void trySaveRepairs(Consumer<Boolean> onDone) {
+    publishReport();
+    cluster.saveRepairs(ownReport.withLocations(provenLocations), onDone);
   }
 
   private void publishReport() {
@@ -575,37 +395,33 @@ public final class RepairCoordinator {
     }
     ownReport =
         new RepairReport(
-            locations, isPlanning && failingLearners.isEmpty(), learnerGenerationsByNode, silences);
-    recordReport(settings.localHost(), ownReport);
-  }
-
-  private void recordReport(int host, RepairReport report) {
-    reportsByHost.put(host, new ReceivedReport(report, loop.nanoTime()));
-  }
-
-  private Map<Integer, RepairReport> listRecentReports() {
-    Map<Integer, RepairReport> reports = new TreeMap<>();
-    reportsByHost.forEach(
-        (host, received) -> {
-          if (isRecent(received)) {
-            reports.put(host, received.report());
-          }
-        });
-    return reports;
-  }
-
-  private List<Integer> listHostsWithRoom() {
-    return listRecentReports().entrySet().stream()
-        .filter(entry -> entry.getValue().hasRoom())
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  private boolean isRecent(ReceivedReport received) {
-    return loop.nanoTime() - received.arrivalNanos() < REPORT_TIMEOUT_NANOS;
+            locations,
+            isPlanning && !learners.hasFailingLearner(),
+            learners.getGenerations(),
+            silences);
+    reports.recordReport(settings.localHost(), ownReport);
   }
 
   private List<Integer> listReplicas(int host) {
     return settings.listReplicas(host, locations);
+  }
+
+  private final class LearnerListener implements Learners.Listener {
+    @Override
+    public void saveGenerations(Consumer<Boolean> onDone) {
+      trySaveRepairs(onDone);
+    }
+
+    @Override
+    public void onAdmitted(int node, int generation) {
+      ReplicaLocations admitted = ReplicaLocations.ORIGINAL.withGeneration(node, generation);
+      adoptLocations(admitted, admitted);
+    }
+
+    @Override
+    public void onCancelled(int node) {
+      recordLocation(node);
+      saveRepairs();
+    }
   }
 }

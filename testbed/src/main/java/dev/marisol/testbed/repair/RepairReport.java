@@ -1,6 +1,7 @@
 package dev.marisol.testbed.repair;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -36,8 +37,15 @@ public record RepairReport(
    * @param generation the one that the shard has committed for {@code node}
    */
   public record MemberSilence(int node, int generation, long durationNanos) {
+    static final long MAX_HEALTHY_NANOS = MILLISECONDS.toNanos(500);
+
     public MemberSilence {
       Generations.requireValid(generation);
+    }
+
+    /** Returns whether the leader hears from every member. Only then is a running replica moved. */
+    boolean isHealthy() {
+      return durationNanos <= MAX_HEALTHY_NANOS;
     }
   }
 
