@@ -1,6 +1,5 @@
 package dev.marisol.proxy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
@@ -28,27 +27,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An HTTP/1.x connection from a client. Pipelined requests are answered one at a time.
- *
- * <p>A client that has left and one that has only closed its output both send a FIN. They differ
- * once they get data, which the first answers with a reset. So after a FIN, the connection sends
- * the first bytes of the status line early, one at a time. Epoll reports a reset at once, and on
- * NIO it fails the next of these writes.
- */
+/** An HTTP/1.x connection from a client. Pipelined requests are answered one at a time. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel or stream.
 final class Http1ClientConnection extends ChannelInboundHandlerAdapter implements ClientStream {
   /** Closing with unread input resets the connection, which can destroy the response. */
   private static final long LINGER_NANOS = SECONDS.toNanos(5);
-
-  /** The reset takes a round trip, so the delay between those writes grows by this factor. */
-  private static final int PROBE_BACKOFF_FACTOR = 3;
-
-  /** A response without a length that pauses for this long after a FIN awaits an event. */
-  private static final long STREAM_PAUSE_MILLIS = 50;
-
-  /** One with a length loses no event to a client that has left, and may pause for longer. */
-  private static final long DOWNLOAD_PAUSE_MILLIS = 3000;
 
   private static final Problem MALFORMED =
       Problem.createBadRequest("the request is malformed, or its framing is ambiguous");
@@ -90,7 +73,6 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   private boolean awaitsContinue;
   private boolean hasResponseBegun;
   private boolean hasResponseLength;
-  private int writtenContentCount;
   private boolean isEndDeferred;
   private boolean isInputClosed;
   private boolean isClosing;
@@ -171,34 +153,18 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
     } else if (isReadingBody) {
       current.onInputClosed();
     } else if (!hasResponseBegun) {
-      probeClient(current, /* nextDelayMillis= */ 1);
+      new DisconnectDetector(channel, writer)
+          .probeClient(() -> handler == current && !hasResponseBegun);
     } else {
-      forwardInputEndIfPaused(current);
+      new DisconnectDetector(channel, writer)
+          .watchResponse(
+              hasResponseLength,
+              () -> {
+                if (handler == current) {
+                  current.onInputClosed();
+                }
+              });
     }
-  }
-
-  private void probeClient(RequestHandler probed, long nextDelayMillis) {
-    if (handler == probed && !hasResponseBegun && writer.trySendPrefixByte()) {
-      loop.eventLoop.schedule(
-          () -> probeClient(probed, PROBE_BACKOFF_FACTOR * nextDelayMillis),
-          nextDelayMillis,
-          MILLISECONDS);
-    }
-  }
-
-  /** The writes of a response that is moving show by themselves whether the client has left. */
-  private void forwardInputEndIfPaused(RequestHandler current) {
-    int contentCount = writtenContentCount;
-    loop.eventLoop.schedule(
-        () -> {
-          if (handler == current
-              && writtenContentCount == contentCount
-              && !Transport.hasUnsentBytes(channel)) {
-            current.onInputClosed();
-          }
-        },
-        hasResponseLength ? DOWNLOAD_PAUSE_MILLIS : STREAM_PAUSE_MILLIS,
-        MILLISECONDS);
   }
 
   private void readPart(HttpObject part) {
@@ -334,7 +300,6 @@ final class Http1ClientConnection extends ChannelInboundHandlerAdapter implement
   public void writeContent(HttpContent content) {
     boolean isLast = content instanceof LastHttpContent;
     writer.writeContent(content);
-    writtenContentCount++;
     if (isLast && !isEndDeferred) {
       endExchange();
     } else if (isLast && resetsOnClose) {

@@ -49,6 +49,7 @@ final class Http1Writer<H extends HttpMessage> {
   private @Nullable ChannelHandlerContext context;
   private @Nullable H heldHead;
   private int copiedBytes;
+  private int contentCount;
 
   /** The bytes of {@link #STATUS_LINE_PREFIX} that were sent ahead of the next head. */
   private int sentPrefixLength;
@@ -142,7 +143,13 @@ final class Http1Writer<H extends HttpMessage> {
     flush.request();
   }
 
+  /** Returns the number of calls of {@link #writeContent}, which may have overflowed. */
+  int getContentCount() {
+    return contentCount;
+  }
+
   void writeContent(HttpContent content) {
+    contentCount++;
     H head = heldHead;
     if (head != null && content instanceof LastHttpContent last) {
       heldHead = null;
