@@ -9,7 +9,7 @@ Found by model testers, or documented as limits before.
 | Five clients got the same `no-cache` token | A response that a shared cache must validate is not shared: `no-cache`, `Pragma`, `s-maxage=0`, and `max-age=0` without `public` |
 | A service that identifies users by address returned another user's response | Another address gets a response only if it is marked for shared caches |
 | A response could predate its client's own write | A read joins only a request that started after its client's last write was answered |
-| Followers got a 504 that the leader's short deadline had caused (from reading) | A 5xx is not given to a follower with a longer timeout, which joins another leader |
+| Followers got a 504 that the leader's short deadline had caused (from reading) | A 5xx is not given to a follower whose timeout is over a quarter longer, which joins another leader |
 | Ten reads that differed in `b3` made ten requests | The trace ids of the common tracers are excepted. `baggage` is not, since it carries user ids |
 
 **Cause.** The key ignored the address and the deadline, and nothing checked afterwards whether they had mattered.
@@ -19,7 +19,7 @@ Found by model testers, or documented as limits before.
 | Always in the key | No two clients would share |
 | Hide it from the upstream | An allowlist may then see the proxy's own address, and trust it |
 | Share once two addresses got equal bodies | Two anonymous users prove nothing about a third, and a timestamp disables it |
-| **Require `public`, `max-age` or `s-maxage`** | Chosen. The proxy remembers each route's last answer, so that other addresses do not wait in vain |
+| **Require `public`, `max-age` or `s-maxage`** | Chosen. The proxy remembers each read's last answer, so that other addresses do not wait in vain. Remembering it by route let one unmarked redirect end the sharing of a public page, as a model tester showed |
 
 | option for own writes | why not |
 |---|---|
@@ -27,7 +27,7 @@ Found by model testers, or documented as limits before.
 | Any write ends all sharing | A busy service would share nothing |
 | **The time of each client's last write, in a table of 65,536** | Chosen. A write through another proxy is still missed |
 
-**Cost.** A route without caching headers now shares only within one address. The table takes 512 KiB. Reads no longer join once the response's head has arrived.
+**Cost.** A route without caching headers now shares only within one address. The tables take about 1 MiB. Behind one address, every write counts for all its clients: 100 a second raised a hot page's upstream requests from 20 to 331. Reads no longer join once the response's head has arrived.
 
 ## A slow route was shed
 

@@ -8,7 +8,7 @@ One client sent 150 ms to a route of 300 ms, and people behind the proxy lost 8.
 
 **Cause.** The gate's measurements are shared, but each request counted as late by its own timeout. The breaker opened, and the room took its sheds for an overload.
 
-**Fix.** In the measurements, a timeout counts as at least two baselines, or as the longest timeout that the gate has seen if that is less. By Markov's inequality at most half of a healthy route's requests take twice their mean, and the breaker needs more.
+**Fix.** In the measurements, a timeout counts as at least two baselines, or as the longest timeout that the gate has seen in 10 s if that is less. By Markov's inequality at most half of a healthy route's requests take twice their mean, and the breaker needs more.
 The request's own deadline still decides whether it is shed. Both scripts now lose nobody.
 
 | option | why not |
@@ -16,6 +16,9 @@ The request's own deadline still decides whether it is shed. Both scripts now lo
 | Measure by the server's timeout | It may be 30 s or absent while every caller states 1 s, so a stall would be found that late |
 | Two baselines without the cap | Changes services whose callers all have the same timeout |
 | A larger factor | One caller with a long timeout would delay the detection of a stall for all |
+
+My first version also sized the limit by that timeout, and never forgot the longest. A model tester sent one request with 10 s to a route of 750 ms, and 330 of the others' requests then missed their 1 s, against 31.
+The limit now uses the stated timeouts, and 50 do (`FailureBreakerTest.longTimeoutOfOneClientMakesNoOtherLate`).
 
 By reading, a busy client could also make 1 ms the room's usual timeout, after which its expired requests counted as sheds. The room now ignores timeouts of up to 25 ms.
 

@@ -63,7 +63,19 @@ A handler that waits for two queries in tasks got 250 requests/s for 12 s, and a
 
 On such a route, the check also sheds requests that would not have needed the pool. `GatedDataSourceTest.routeThatCannotBeShedAtThePoolIsShedBeforeItStarts` shows it.
 
-A cache miss that is refused after any query, such as a session's lookup, is now a 504 and not a 429. The tasks of an answered request wait with critical priority, as they did after a committed response.
+A model tester who read these changes found three regressions, and another an older bug:
+
+| bug | fix | after |
+|---|---|---|
+| After a query of an idle pool, a route took a second pool at critical priority. A critical route had 10 to 29 answers of 275 | The first connection of each gate counts, and waits just below critical priority | 254 and 255; 275 on 0.5.0 |
+| gRPC did not ask the pool's gate. A critical method had 468 to 957 answers of 963 | Every `acquire` method asks. Best-effort work is refused unless it could start at once | 879, 957 and 963; 963 on 0.5.0 |
+| An admitted `runCall` made a `GET`'s cache misses unsheddable, so 40% of its hits were shed | The calls of a `GET` or `HEAD` are no effects | 4.6% |
+| Found on 0.5.0: a shed dropped the cookie of a session whose id a login had rotated, and 142 of 142 carts were lost | Filters outside the `CompletionFilter` may still add headers | 0 of 157 |
+
+The first two still lose more than 0.5.0, probably at the onset: requests that start before the gate has proved its limit cannot expire in its queue any more.
+Their tests are in `GatedDataSourceTest` and `HiddenShedTest`, and failed before, except that nothing but the tester's script shows the rule for best-effort work.
+
+A cache miss that is refused after any query, such as a session's lookup, is now a 504 and not a 429. The tasks of an answered request wait with the highest ordinary priority.
 
 **Still possible.** The library cannot see an effect that passes no gate, such as a call of a payment service before the first query. The handler must declare it with `ShedRecord.clearCurrent()`.
 

@@ -77,7 +77,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   @Override
   public void start() {
-    SharedRequest shared = loop.controls.coalescer.joinRequest(this, request.head(), match.route());
+    SharedRequest shared = loop.controls.coalescer.joinRequest(this, request.head());
     if (shared.leader != this) {
       hasWaited = true;
       followed.add(shared);
@@ -196,7 +196,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   private void beginSharing(SharedRequest shared, HttpResponse head) {
     boolean isShareable = SharedResponse.isShareable(head);
-    boolean isPublic = isShareable && loop.controls.coalescer.recordResponse(match.route(), head);
+    boolean isPublic = isShareable && loop.controls.coalescer.recordResponse(shared, head);
     if (head.status().code() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
       endSharing(CoalescedRead::onLeaderShed);
     } else if (!isShareable || shared.close().isEmpty()) {

@@ -15,14 +15,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the request in progress that a {@link CoalescedRead} may wait for. Thread-safe.
  *
  * <p>Reads are identical if their method, target and all their headers are, apart from the
  * {@linkplain #isPerRequestHeader per-request} ones. So no list of credential headers has to be
- * complete. The client's address counts too, unless the route's responses are public.
+ * complete. The client's address counts too, if the read's last response was not public.
  */
 final class ReadCoalescer {
   private static final String FORWARDED_FOR =
@@ -48,6 +50,11 @@ final class ReadCoalescer {
   /** Clients that share an entry only make each other's reads coalesce less. */
   private static final int WRITE_ENTRY_COUNT = 1 << 16;
 
+  private static final int READ_ENTRY_COUNT = 1 << 14;
+
+  /** Holds the hash of a key without an address, since a key can have 80 KiB. */
+  private record LastAnswer(int readHash, boolean isPublic) {}
+
   /** What identical reads have in common. */
   private record Key(HttpMethod method, String target, List<String> headerLines) {}
 
@@ -55,11 +62,13 @@ final class ReadCoalescer {
   final class SharedRequest {
     final CoalescedRead leader;
     private final Key key;
+    private final int readHash;
     private final long startNanos = getElapsedNanos();
     private final Set<CoalescedRead> followers = new HashSet<>();
     private boolean isClosed;
 
-    private SharedRequest(Key key, CoalescedRead leader) {
+    private SharedRequest(Key key, int readHash, CoalescedRead leader) {
+      this.readHash = readHash;
       this.key = key;
       this.leader = leader;
     }
@@ -98,16 +107,17 @@ final class ReadCoalescer {
   private final long originNanos = NanoClock.SYSTEM.nanoTime();
   private final Map<Key, SharedRequest> requests = new ConcurrentHashMap<>();
 
-  /** Whether the last shareable answer of each route was public. */
-  private final Map<RouteMetrics, Boolean> isPublicByRoute = new ConcurrentHashMap<>();
+  /** The last shareable answers of recent reads, by hash. Empty if no route shares. */
+  private final AtomicReferenceArray<@Nullable LastAnswer> lastAnswers;
 
   /** When each client's last write was answered, by a hash of its id. Empty if no route shares. */
   private final AtomicLongArray writeNanos;
 
   ReadCoalescer(ProxySettings settings) {
     identity = settings.clients().identity();
-    writeNanos =
-        new AtomicLongArray(settings.routes().coalesced().isEmpty() ? 0 : WRITE_ENTRY_COUNT);
+    boolean isUsed = !settings.routes().coalesced().isEmpty();
+    writeNanos = new AtomicLongArray(isUsed ? WRITE_ENTRY_COUNT : 0);
+    lastAnswers = new AtomicReferenceArray<>(isUsed ? READ_ENTRY_COUNT : 0);
   }
 
   /** Returns whether the header {@code name} differs between reads that have the same answer. */
@@ -119,14 +129,18 @@ final class ReadCoalescer {
    * Makes {@code read} a follower of an identical request that started after its client's last
    * write, or else the leader of a new one. Returns that request.
    */
-  SharedRequest joinRequest(CoalescedRead read, HttpRequest head, RouteMetrics route) {
+  SharedRequest joinRequest(CoalescedRead read, HttpRequest head) {
     long minStartNanos = writeNanos.get(findWriteIndex(head));
+    Key publicKey = createKey(head, /* includesAddress= */ false);
+    int readHash = publicKey.hashCode();
     return requests.compute(
-        createKey(head, /* includesAddress= */ !isPublicByRoute.getOrDefault(route, true)),
+        wasPublic(readHash, /* defaultValue= */ true)
+            ? publicKey
+            : createKey(head, /* includesAddress= */ true),
         (key, current) ->
             current != null && current.startNanos > minStartNanos && current.tryAddFollower(read)
                 ? current
-                : new SharedRequest(key, read));
+                : new SharedRequest(key, readHash, read));
   }
 
   private static Key createKey(HttpRequest head, boolean includesAddress) {
@@ -142,15 +156,24 @@ final class ReadCoalescer {
 
   /**
    * Records the head of a shareable response, and returns whether any address may get it. A server
-   * error seldom has caching headers, so it is as public as its route's last answer.
+   * error seldom has caching headers, so it is as public as its read's last answer.
    */
-  boolean recordResponse(RouteMetrics route, HttpResponse head) {
+  boolean recordResponse(SharedRequest request, HttpResponse head) {
     boolean isPublic = SharedResponse.isMarkedPublic(head);
     if (head.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
-      return isPublic || isPublicByRoute.getOrDefault(route, false);
+      return isPublic || wasPublic(request.readHash, /* defaultValue= */ false);
     }
-    isPublicByRoute.put(route, isPublic);
+    lastAnswers.set(findReadIndex(request.readHash), new LastAnswer(request.readHash, isPublic));
     return isPublic;
+  }
+
+  private boolean wasPublic(int readHash, boolean defaultValue) {
+    LastAnswer answer = lastAnswers.get(findReadIndex(readHash));
+    return (answer != null && answer.readHash == readHash) ? answer.isPublic : defaultValue;
+  }
+
+  private static int findReadIndex(int readHash) {
+    return Math.floorMod(readHash, READ_ENTRY_COUNT);
   }
 
   /** Must be called before the client of {@code request} can get the upstream's response. */

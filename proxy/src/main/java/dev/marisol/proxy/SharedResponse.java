@@ -28,6 +28,11 @@ record SharedResponse(
     boolean isPublic,
     List<String> addresses,
     long timeoutNanos) {
+  /**
+   * Callers that pass on their time left state slightly different timeouts, which count as equal.
+   */
+  private static final double MIN_TIMEOUT_SHARE = 0.8;
+
   /** Forbid a shared cache to reuse a response without asking the server (RFC 9111, 5.2.2). */
   private static final Pattern PRIVATE_DIRECTIVE =
       Pattern.compile("(private|no-store|no-cache)(=.*)?|s-maxage=\"?0+\"?");
@@ -72,6 +77,6 @@ record SharedResponse(
   boolean isValidFor(List<String> followerAddresses, long followerTimeoutNanos) {
     return (isPublic || addresses.equals(followerAddresses))
         && (status.codeClass() != HttpStatusClass.SERVER_ERROR
-            || timeoutNanos >= followerTimeoutNanos);
+            || timeoutNanos >= MIN_TIMEOUT_SHARE * followerTimeoutNanos);
   }
 }

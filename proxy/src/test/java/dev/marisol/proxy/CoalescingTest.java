@@ -154,7 +154,7 @@ class CoalescingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 200", "60000, 504"})
+  @CsvSource({"20000, 200", "28000, 504", "60000, 504"})
   void sharesAFailureUnlessTheLeadersTimeoutWasShorter(int timeoutMillis, int expectedStatus)
       throws Exception {
     startLeader(options -> {}, "Request-Timeout-Ms: " + timeoutMillis);
@@ -163,6 +163,17 @@ class CoalescingTest {
     server.writeLines("HTTP/1.1 504 Timeout\nConnection: close\nContent-Length: 0\n\n");
 
     assertThat(follower.readStatus()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void unmarkedResponseOfAnotherTargetDoesNotEndTheSharing() throws Exception {
+    upstream.serve((head, second) -> second.writeOk("unmarked"));
+    fixture.connect(proxy).writeGet("/events/2").readMessageBody();
+
+    RawConnection follower = addFollower("X-Forwarded-For: 192.0.2.1");
+    server.writeLines("HTTP/1.1 200 OK\nCache-Control: public\nContent-Length: 6\n\nshared");
+
+    assertThat(follower.readMessageBody()).isEqualTo("shared");
   }
 
   @Test

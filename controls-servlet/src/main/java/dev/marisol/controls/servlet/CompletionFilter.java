@@ -10,7 +10,8 @@ import java.io.IOException;
 /**
  * Tells the {@link AdmissionFilter} that the handler has answered, before the filters between the
  * two learn it. Put it after a filter that makes a query at that moment, as Spring Session does to
- * save a session. That query could otherwise shed a request whose handler has run to its end.
+ * save a session. That query could otherwise shed a request whose handler has run to its end. The
+ * headers that such a filter adds on its way out are kept in a shed, such as a new session id.
  */
 public final class CompletionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
@@ -36,6 +37,8 @@ public final class CompletionFilter extends HttpFilter {
     } catch (IOException | ServletException | RuntimeException failure) {
       outcome.record.markResponseCommitted();
       throw failure;
+    } finally {
+      outcome.beginUnwinding();
     }
     if (!request.isAsyncStarted()) {
       outcome.record.markExecuted();

@@ -63,6 +63,13 @@ final class GatedResponse extends HttpServletResponseWrapper {
     }
   }
 
+  /** A session filter sends a rotated id only on its way out, and the client must learn it. */
+  private void changeHeader(String name, Runnable change) {
+    if (!outcome.isReplaced() || (outcome.isUnwinding() && !ProblemWriter.isBodyHeader(name))) {
+      change.run();
+    }
+  }
+
   private void writeOutput(Output output) throws IOException {
     outcome.record.markResponseCommitted();
     if (outcome.isReplaced()) {
@@ -114,17 +121,17 @@ final class GatedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void addCookie(Cookie cookie) {
-    changeHead(() -> super.addCookie(cookie));
+    changeHeader("Set-Cookie", () -> super.addCookie(cookie));
   }
 
   @Override
   public void setHeader(String name, String value) {
-    changeHead(() -> super.setHeader(name, value));
+    changeHeader(name, () -> super.setHeader(name, value));
   }
 
   @Override
   public void addHeader(String name, String value) {
-    changeHead(() -> super.addHeader(name, value));
+    changeHeader(name, () -> super.addHeader(name, value));
   }
 
   @Override

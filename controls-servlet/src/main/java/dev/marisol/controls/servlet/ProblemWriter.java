@@ -27,11 +27,15 @@ final class ProblemWriter {
     response.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
   }
 
+  static boolean isBodyHeader(String name) {
+    return BODY_HEADER.matcher(name).matches();
+  }
+
   /** Keeps the headers that do not describe the body, such as those of a CORS filter. */
   static void discardBody(HttpServletResponse response) {
     Map<String, List<String>> keptHeaders = new LinkedHashMap<>();
     for (String name : response.getHeaderNames()) {
-      if (!BODY_HEADER.matcher(name).matches()) {
+      if (!isBodyHeader(name)) {
         keptHeaders.put(name, List.copyOf(response.getHeaders(name)));
       }
     }

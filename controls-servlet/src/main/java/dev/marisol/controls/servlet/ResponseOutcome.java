@@ -11,6 +11,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponseOutcome implements AsyncListener {
   private static final String ATTRIBUTE = ResponseOutcome.class.getName();
+  private static final Set<String> READ_ONLY_METHODS = Set.of("GET", "HEAD");
 
   final ShedRecord record = new ShedRecord();
   private final HttpServletRequest request;
@@ -34,11 +36,17 @@ final class ResponseOutcome implements AsyncListener {
   private volatile boolean isDispatching;
   private volatile boolean isListening;
 
+  /** The thread of a dispatch that is between a {@link CompletionFilter}'s end and its own. */
+  private volatile @Nullable Thread unwindingThread;
+
   private ResponseOutcome(
       HttpServletRequest request, HttpServletResponse response, ShedResponder responder) {
     this.request = request;
     this.original = response;
     this.responder = responder;
+    if (READ_ONLY_METHODS.contains(request.getMethod())) {
+      record.markReadOnly();
+    }
   }
 
   /** Returns the outcome of {@code request}, or null if no filter has admitted it. */
@@ -73,9 +81,20 @@ final class ResponseOutcome implements AsyncListener {
     return true;
   }
 
+  /** Records that this thread has left the {@link CompletionFilter}. */
+  void beginUnwinding() {
+    unwindingThread = Thread.currentThread();
+  }
+
+  /** Returns whether this thread runs a filter outside the {@link CompletionFilter}, after it. */
+  boolean isUnwinding() {
+    return Thread.currentThread().equals(unwindingThread);
+  }
+
   /** Ends the request, unless it is asynchronous: its workers may then still clear a shed. */
   void endDispatch() {
     isDispatching = false;
+    unwindingThread = null;
     if (!request.isAsyncStarted()) {
       endRequest();
       return;

@@ -9,6 +9,8 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactory;
@@ -47,13 +49,18 @@ final class CorsShedResponder implements ShedResponder {
   private static List<Filter> listPolicies(BeanFactory beans) {
     List<HandlerMapping> mappings =
         beans.getBeanProvider(HandlerMapping.class).orderedStream().toList();
+    List<FilterRegistrationBean<?>> registrations =
+        beans.getBeanProvider(FilterRegistrationBean.class).stream()
+            .<FilterRegistrationBean<?>>map(registration -> registration)
+            .filter(registration -> registration.getFilter() instanceof CorsFilter)
+            .toList();
+    Set<Filter> registered =
+        registrations.stream().map(FilterRegistrationBean::getFilter).collect(Collectors.toSet());
     return Stream.<Stream<? extends Filter>>of(
-            beans.getBeanProvider(CorsFilter.class).stream(),
-            beans.getBeanProvider(FilterRegistrationBean.class).stream()
-                .filter(FilterRegistrationBean::isEnabled)
-                .<Object>map(FilterRegistrationBean::getFilter)
-                .filter(CorsFilter.class::isInstance)
-                .map(CorsFilter.class::cast),
+            // Spring Boot maps a filter without a registration to every URL.
+            beans.getBeanProvider(CorsFilter.class).stream()
+                .filter(filter -> !registered.contains(filter)),
+            registrations.stream().filter(FilterRegistrationBean::isEnabled).map(MappedFilter::new),
             HAS_SECURITY ? Stream.of(new SecurityCorsFilter(beans)) : Stream.empty(),
             Stream.of(new CorsFilter(request -> findHandlerPolicy(mappings, request))))
         .<Filter>flatMap(filters -> filters)

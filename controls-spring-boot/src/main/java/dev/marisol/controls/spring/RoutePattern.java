@@ -86,7 +86,7 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
     return request.getRequestURI().equals(request.getContextPath() + getResolvedPath(request));
   }
 
-  private static String getResolvedPath(HttpServletRequest request) {
+  static String getResolvedPath(HttpServletRequest request) {
     return request.getServletPath() + Objects.toString(request.getPathInfo(), "");
   }
 

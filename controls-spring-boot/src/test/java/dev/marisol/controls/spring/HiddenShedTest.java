@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import javax.sql.DataSource;
@@ -40,12 +41,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.format.FormatterRegistry;
 import org.springframework.http.ResponseEntity;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.session.MapSessionRepository;
+import org.springframework.session.web.http.SessionRepositoryFilter;
 import org.springframework.validation.BindingResult;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -198,6 +202,28 @@ class HiddenShedTest {
       }
     }
 
+    /** Only this route has Spring Session, with a store outside the database. */
+    @Bean
+    FilterRegistrationBean<?> sessionFilter() {
+      var registration =
+          new FilterRegistrationBean<>(
+              new SessionRepositoryFilter<>(new MapSessionRepository(new ConcurrentHashMap<>())));
+      registration.setOrder(SessionRepositoryFilter.DEFAULT_ORDER);
+      registration.addUrlPatterns("/session-login");
+      return registration;
+    }
+
+    @GetMapping("/session-login")
+    void logInWithSession(HttpSession session, HttpServletResponse response) throws IOException {
+      session.setAttribute("cart", "seat");
+      logIn(response);
+    }
+
+    @GetMapping("/call-and-query")
+    String loadAfterCall() throws InterruptedException {
+      return new WorkerGate().runCall(() -> "fare of ") + loadTrain("shed").name();
+    }
+
     @GetMapping("/logout")
     String logOut(HttpSession session) {
       session.setAttribute("csrfToken", "1");
@@ -337,6 +363,21 @@ class HiddenShedTest {
     assertThat(response.statusCode()).isEqualTo(429);
     assertThat(response.headers().allValues("Set-Cookie")).containsExactly("rotated=1");
     assertThat(response.headers().allValues("Location")).isEmpty();
+  }
+
+  @Test
+  void shedKeepsTheCookieOfSpringSession() throws Exception {
+    HttpResponse<String> response = sendRequest("/session-login", LONG_TIMEOUT_MILLIS);
+
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.headers().allValues("Set-Cookie"))
+        .map(cookie -> cookie.split("=", 2)[0])
+        .containsExactly("rotated", "SESSION");
+  }
+
+  @Test
+  void readIsShedAfterAnAdmittedCall() throws Exception {
+    assertShed("/call-and-query");
   }
 
   @Test

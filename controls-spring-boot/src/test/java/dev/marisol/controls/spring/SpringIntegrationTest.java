@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.task.AsyncTaskExecutor;
@@ -65,6 +66,16 @@ class SpringIntegrationTest {
     @Bean
     CorsFilter corsFilter() {
       return createCorsFilter("/filtered");
+    }
+
+    /** Forbids every origin, but is mapped to other URLs than those of the tests. */
+    @Bean
+    FilterRegistrationBean<CorsFilter> adminCorsFilter() {
+      var registration =
+          new FilterRegistrationBean<>(new CorsFilter(request -> new CorsConfiguration()));
+      registration.setName("adminCorsFilter");
+      registration.addUrlPatterns("/admin/*", "*.admin", "/sec");
+      return registration;
     }
 
     /** What {@code HttpSecurity.cors} builds from an inline policy. */

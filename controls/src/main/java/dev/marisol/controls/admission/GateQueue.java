@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class GateQueue {
    */
   private static final int MIN_TIMEOUT_BASELINES = 2;
 
+  /** A timeout is short only beside a longer one that another request had within this time. */
+  private static final long TIMEOUT_MEMORY_NANOS = 10_000_000_000L;
+
   /** A delayed request checks this many times in its timeout whether it must start. */
   private static final int DELAY_STEP_COUNT = 16;
 
@@ -75,14 +79,20 @@ final class GateQueue {
   private final Set<RouteQueue> waitingRoutes = new LinkedHashSet<>();
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
 
+  /** By partition and inner gate. Used without the lock, since a check takes that of its gate. */
+  private final Map<String, Map<WorkerGate, InnerGateCheck>> innerChecks =
+      new ConcurrentHashMap<>();
+
   /** Tells the waiters that were decided under the lock. */
   private List<Runnable> notifications = new ArrayList<>();
 
   private long admittedCount;
   private long lastStartNanos;
 
-  /** The longest timeout of any request that has started. */
+  /** The longest timeout of a request that has started recently, and when that was. */
   private long maxTimeoutNanos;
+
+  private long maxTimeoutStartNanos;
 
   /** The rank of the last waiter that started. */
   private int lastRank;
@@ -142,6 +152,29 @@ final class GateQueue {
     }
   }
 
+  /** Records that the request of {@code permit} uses {@code innerGate}, which cannot shed it. */
+  void recordUnsheddableConnection(GatePermit permit, WorkerGate innerGate) {
+    String partition = permit.request.partition();
+    if (innerChecks.size() < MAX_ROUTE_COUNT || innerChecks.containsKey(partition)) {
+      long nowNanos = scheduler.nanoTime();
+      innerChecks
+          .computeIfAbsent(partition, unused -> new ConcurrentHashMap<>())
+          .computeIfAbsent(innerGate, gate -> new InnerGateCheck(gate, nowNanos))
+          .recordUnsheddableConnection(nowNanos);
+    }
+  }
+
+  /** Returns the refusal of an inner gate that the route of {@code request} must ask, or null. */
+  @Nullable Permit findInnerRefusal(AdmissionRequest request) {
+    for (InnerGateCheck check : innerChecks.getOrDefault(request.partition(), Map.of()).values()) {
+      Permit refusal = check.findRefusal(request.context(), scheduler.nanoTime());
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
   /** Returns the refusal that {@code request} would get now, and counts it, or else null. */
   @Nullable Permit findRefusal(AdmissionRequest request) {
     lock.lock();
@@ -150,7 +183,12 @@ final class GateQueue {
       updateQueue(nowNanos);
       GatePermit permit =
           new GatePermit(this, findRoute(request, nowNanos), request, null, nowNanos);
-      ShedReason reason = findShedReason(permit, decideStart(permit, nowNanos), nowNanos);
+      Decision decision = decideStart(permit, nowNanos);
+      // Best-effort work would wait behind all others, but it returns with a higher rank.
+      ShedReason reason =
+          decision != Decision.START && request.context().priority().isBestEffort()
+              ? ShedReason.QUEUE_DELAY
+              : findShedReason(permit, decision, nowNanos);
       return reason == null ? null : recordShed(reason);
     } finally {
       unlockAndNotify();
@@ -281,7 +319,11 @@ final class GateQueue {
   private void startPermit(GatePermit permit, long nowNanos) {
     RouteLoad load = permit.route.load;
     boolean hasDeadline = permit.getContext().deadline().getTimeoutNanos() != Deadline.NEVER;
-    maxTimeoutNanos = Math.max(maxTimeoutNanos, getTimeoutNanos(permit));
+    long timeoutNanos = getTimeoutNanos(permit);
+    if (timeoutNanos >= maxTimeoutNanos || nowNanos - maxTimeoutStartNanos > TIMEOUT_MEMORY_NANOS) {
+      maxTimeoutNanos = timeoutNanos;
+      maxTimeoutStartNanos = nowNanos;
+    }
     Sample sample = new Sample(load, nowNanos, getMeasuredTimeoutNanos(permit), hasDeadline);
     permit.sample = sample;
     load.runningCount++;
@@ -289,6 +331,7 @@ final class GateQueue {
     lastStartNanos = permit.lender == null ? nowNanos : lastStartNanos;
     estimator.recordStart(sample);
     load.lastStartNanos = nowNanos;
+    load.timeoutNanos = timeoutNanos;
   }
 
   private long getTimeoutNanos(GatePermit permit) {

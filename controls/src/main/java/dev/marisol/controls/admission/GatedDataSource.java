@@ -19,6 +19,10 @@ public final class GatedDataSource implements DataSource {
   private static final RequestContext UNSHEDDABLE_CONTEXT =
       RequestContext.DEFAULT.withPriority(Priority.CRITICAL);
 
+  /** A first connection that cannot be shed must still not delay critical requests. */
+  private static final RequestContext UNSHEDDABLE_FIRST_CONTEXT =
+      RequestContext.DEFAULT.withPriority(Priority.ofRank(1));
+
   private final DataSource pool;
   private final WorkerGate gate;
 
@@ -62,8 +66,7 @@ public final class GatedDataSource implements DataSource {
     }
     record.checkNotShed();
     Permit permit = acquireForRequest(record);
-    record.admitOrThrow(permit);
-    record.markConnected();
+    record.admitConnectionOrThrow(permit, gate);
     // If the gate refused a request that must complete, that request waits in the pool instead.
     CurrentPermit.recordPermit(permit);
     return permit;
@@ -79,9 +82,10 @@ public final class GatedDataSource implements DataSource {
       }
       record.recordRefusal(refusal);
     }
-    return record.hasConnection()
+    return record.hasConnection(gate)
         ? gate.acquire(UNSHEDDABLE_CONTEXT)
-        : gate.acquireUnsheddable(UNSHEDDABLE_CONTEXT);
+        : gate.acquireUnsheddable(
+            context.priority().isCritical() ? UNSHEDDABLE_CONTEXT : UNSHEDDABLE_FIRST_CONTEXT);
   }
 
   @Override

@@ -19,19 +19,17 @@ final class InnerGateCheck {
   /** The check goes on for this long after its last refusal or unsheddable request. */
   private static final long CHECK_NANOS = 1_000_000_000;
 
-  /** Null until the route's first unsheddable connection. */
-  private volatile @Nullable WorkerGate innerGate;
-
+  private final WorkerGate innerGate;
   private double unsheddableShare;
   private long endNanos;
 
-  InnerGateCheck(long nowNanos) {
+  InnerGateCheck(WorkerGate innerGate, long nowNanos) {
+    this.innerGate = innerGate;
     endNanos = nowNanos;
   }
 
   /** Records that a running request got its first connection without the chance of a shed. */
-  synchronized void recordUnsheddableConnection(WorkerGate gate, long nowNanos) {
-    innerGate = gate;
+  synchronized void recordUnsheddableConnection(long nowNanos) {
     unsheddableShare = Math.min(1, unsheddableShare + SHARE_WEIGHT);
     if (unsheddableShare > MIN_UNSHEDDABLE_SHARE) {
       endNanos = nowNanos + CHECK_NANOS;
@@ -40,11 +38,10 @@ final class InnerGateCheck {
 
   /** Records a request that is about to start, and returns the inner gate's refusal or null. */
   @Nullable Permit findRefusal(RequestContext context, long nowNanos) {
-    WorkerGate gate = innerGate;
-    if (gate == null || !recordRequest(nowNanos)) {
+    if (!recordRequest(nowNanos)) {
       return null;
     }
-    Permit refusal = gate.findRefusal(context);
+    Permit refusal = innerGate.findRefusal(context);
     if (refusal != null) {
       synchronized (this) {
         endNanos = nowNanos + CHECK_NANOS;

@@ -182,7 +182,6 @@ final class RouteLoad {
 
   /** {@code gateCount} is the number of requests that run in the whole gate. */
   void recordStart(Sample sample, int gateCount) {
-    timeoutNanos = sample.timeoutNanos;
     if (initialSamples != null && initialSamples.size() < INITIAL_SAMPLE_COUNT) {
       // Requests that start far above the first one's concurrency may already wait in a queue.
       maxInitialCount =

@@ -19,7 +19,6 @@ final class RouteQueue {
   final RouteLoad load;
   final WaitBudget budget;
   final ShedEstimate shedEstimate;
-  final InnerGateCheck innerGateCheck;
 
   /** The recent mean time for which a request kept its slot, or 0 before the first has ended. */
   double latencyNanos;
@@ -33,7 +32,6 @@ final class RouteQueue {
   RouteQueue(GateSettings settings, long nowNanos) {
     load = new RouteLoad(settings.healthyTimeoutShare(), nowNanos);
     shedEstimate = new ShedEstimate(settings, nowNanos);
-    innerGateCheck = new InnerGateCheck(nowNanos);
     budget = new WaitBudget(settings.delayLimit(), 1, nowNanos);
   }
 

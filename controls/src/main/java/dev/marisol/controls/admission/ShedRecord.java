@@ -1,6 +1,8 @@
 package dev.marisol.controls.admission;
 
 import dev.marisol.controls.RequestContext.Scope;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -68,13 +70,14 @@ public final class ShedRecord {
 
   private final Condition change = lock.newCondition();
   private final boolean recordsRefusals;
+  private final Set<WorkerGate> connectedGates = new CopyOnWriteArraySet<>();
   private volatile State state = State.OPEN;
   private volatile @Nullable ShedReason reason;
 
   /** Why a call or a cache read was last refused, if the handler has not cleared that. */
   private volatile @Nullable ShedReason thrownReason;
 
-  private volatile boolean hasConnection;
+  private volatile boolean isReadOnly;
   private int workerCount;
 
   /** Creates the record of a request that has not been shed. */
@@ -222,6 +225,14 @@ public final class ShedRecord {
     advanceState(State.EXECUTED);
   }
 
+  /**
+   * Records that the request is one that clients may repeat, such as a GET. Its {@linkplain
+   * WorkerGate#runCall calls} are then no effects, so a later refusal can still shed it.
+   */
+  public void markReadOnly() {
+    isReadOnly = true;
+  }
+
   /** Records that the handler goes on asynchronously, so that this thread is no worker any more. */
   public void markAsynchronous() {
     Member member = findMember();
@@ -251,9 +262,9 @@ public final class ShedRecord {
     return state == State.OPEN;
   }
 
-  /** Returns whether the request has had a connection of any {@link GatedDataSource}. */
-  boolean hasConnection() {
-    return hasConnection;
+  /** Returns whether the request has had a connection behind {@code gate}. */
+  boolean hasConnection(WorkerGate gate) {
+    return connectedGates.contains(gate);
   }
 
   /** Throws if the request has been shed. */
@@ -269,10 +280,20 @@ public final class ShedRecord {
     }
   }
 
-  /** Records the effect of a call under {@code permit}, or discards that if the request is shed. */
-  void admitOrThrow(Permit permit) {
+  /** Records a call under {@code permit}, or discards that and throws if the request is shed. */
+  void admitCallOrThrow(Permit permit) {
+    discardIfShed(permit, isReadOnly ? this::checkNotShed : this::recordEffectOrThrow);
+  }
+
+  /** As {@link #admitCallOrThrow}, for a connection behind {@code gate}. */
+  void admitConnectionOrThrow(Permit permit, WorkerGate gate) {
+    discardIfShed(permit, this::recordEffectOrThrow);
+    connectedGates.add(gate);
+  }
+
+  private static void discardIfShed(Permit permit, Runnable check) {
     try {
-      recordEffectOrThrow();
+      check.run();
     } catch (ShedException shed) {
       permit.discard();
       throw shed;
@@ -284,10 +305,6 @@ public final class ShedRecord {
       checkNotShed();
       advanceState(State.EXECUTED);
     }
-  }
-
-  void markConnected() {
-    hasConnection = true;
   }
 
   /** Throws if a gate's {@code refusal} may shed the request. Otherwise the request must go on. */

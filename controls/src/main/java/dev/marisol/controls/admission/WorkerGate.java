@@ -103,14 +103,6 @@ public final class WorkerGate implements AdmissionStatistics {
         permit = awaitDecision(decision);
       }
     }
-    if (permit instanceof GatePermit granted && mode == Mode.ENFORCE) {
-      Permit refusal =
-          granted.route.innerGateCheck.findRefusal(request.context(), granted.arrivalNanos);
-      if (refusal != null) {
-        granted.discard();
-        return refusal;
-      }
-    }
     if (permit instanceof GatePermit inner
         && CurrentPermit.getAttached() instanceof GatePermit outer
         && outer.queue != queue) {
@@ -133,8 +125,7 @@ public final class WorkerGate implements AdmissionStatistics {
     if (CurrentPermit.getAttached() instanceof GatePermit outer
         && outer.queue != queue
         && !outer.isReleased) {
-      outer.route.innerGateCheck.recordUnsheddableConnection(
-          this, outer.queue.scheduler.nanoTime());
+      outer.queue.recordUnsheddableConnection(outer, this);
     }
     return permit;
   }
@@ -189,7 +180,10 @@ public final class WorkerGate implements AdmissionStatistics {
   private @Nullable Permit submitRequest(
       AdmissionRequest request, CurrentPermit.@Nullable Task submitter, boolean mayWait) {
     return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
-      case ENFORCE -> queue.submitRequest(request, submitter, mayWait);
+      case ENFORCE -> {
+        Permit refusal = queue.findInnerRefusal(request);
+        yield refusal != null ? refusal : queue.submitRequest(request, submitter, mayWait);
+      }
       case OBSERVE_ONLY -> queue.observeRequest(request);
       case OFF -> UntrackedPermit.GRANTED;
     };
@@ -198,7 +192,8 @@ public final class WorkerGate implements AdmissionStatistics {
   /**
    * Runs {@code call} under a permit for the current {@link RequestContext}. The call counts as a
    * failure if the class name of its exception, or of a cause, ends in {@code TimeoutException}.
-   * Once a call has started, the current request is no longer answered as shed.
+   * Once a call has started, the current request is no longer answered as shed, unless it is
+   * {@linkplain ShedRecord#markReadOnly read-only}.
    *
    * @throws ShedException if refused, in which case {@code call} did not run
    */
@@ -206,7 +201,7 @@ public final class WorkerGate implements AdmissionStatistics {
     Permit permit = acquireOrThrow();
     ShedRecord record = ShedRecord.getCurrent();
     if (record != null) {
-      record.admitOrThrow(permit);
+      record.admitCallOrThrow(permit);
     }
     try {
       return call.call();

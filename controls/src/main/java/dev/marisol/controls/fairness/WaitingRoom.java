@@ -264,9 +264,14 @@ public final class WaitingRoom {
 
   private @Nullable Ticket findValidTicket(@Nullable CharSequence text, long clientId) {
     Ticket ticket = signer.parseTicket(text, clientId);
-    return ticket != null && wallClock.millis() - ticket.admissionMillis() <= SESSION_MILLIS
-        ? ticket
-        : null;
+    long nowMillis = wallClock.millis();
+    if (ticket == null || nowMillis - ticket.admissionMillis() > SESSION_MILLIS) {
+      return null;
+    }
+    // After a clock was set back, a ticket from the future would never be old enough for a token.
+    return ticket.arrivalMillis() > nowMillis
+        ? new Ticket(nowMillis, nowMillis, ticket.isCounted())
+        : ticket;
   }
 
   /** {@code excessMillis} is the age of the client's ticket less the minimum age. */

@@ -76,6 +76,24 @@ class FailureBreakerTest {
     assertThat(delayedCount).isZero();
   }
 
+  /** The pool's queries take 750 ms of a 1 s timeout. */
+  @Test
+  void longTimeoutOfOneClientMakesNoOtherLate() {
+    SimulatedService service = new SimulatedService(SimulatedService.Model.POOL, 1);
+    service.slowdownFactor = 30;
+    service.offerLoad(0.4 / 30, 20);
+    service
+        .gate
+        .acquireAsync(
+            RequestContext.DEFAULT.withDeadline(
+                service.clock.createDeadline(Duration.ofSeconds(10))))
+        .join()
+        .discard();
+    service.offerLoad(2.0 / 30, 20);
+
+    assertThat(service.offerLoad(2.0 / 30, 60).getLateShare()).isLessThan(0.05);
+  }
+
   @Test
   void callsThatTimeOutAreNoCompletedWork() {
     for (int index = 0; index < 12; index++) {

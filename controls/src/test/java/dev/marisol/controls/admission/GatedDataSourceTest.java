@@ -181,7 +181,7 @@ class GatedDataSourceTest {
     }
   }
 
-  /** Every {@code period}th request of a route begins its response before its query. */
+  /** Every {@code period}th request of a route uses another pool before its query. */
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "10, true"})
   void routeThatCannotBeShedAtThePoolIsShedBeforeItStarts(int period, boolean expectedGranted)
@@ -199,7 +199,7 @@ class GatedDataSourceTest {
           RequestContext.Scope unused = CurrentPermit.attach(permit);
           RequestContext.Scope unusedRecord = ShedRecord.attach(record)) {
         if (index % period == 0) {
-          record.markResponseCommitted();
+          dataSource.getConnection().close();
         }
         try (Connection unusedConnection = gated.getConnection()) {
           clock.advance(Duration.ofMillis(50));
@@ -210,9 +210,37 @@ class GatedDataSourceTest {
         Stream.generate(() -> poolGate.acquireAsync(RequestContext.DEFAULT)).limit(10).toList();
 
     assertThat(httpGate.acquire(export).isGranted()).isEqualTo(expectedGranted);
+    assertThat(httpGate.acquireAsync(export).join().isGranted()).isEqualTo(expectedGranted);
     assertThat(httpGate.acquire(new AdmissionRequest(background, "page", 0)).isGranted()).isTrue();
     backlog.forEach(decision -> decision.thenAccept(Permit::close).join());
     assertThat(httpGate.acquire(export).isGranted()).isTrue();
+  }
+
+  @Test
+  void criticalRequestOvertakesAFirstConnectionThatCannotBeShed() throws Exception {
+    ManualClock clock = new ManualClock();
+    WorkerGate poolGate =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).scheduler(clock).build();
+    Permit holder = poolGate.acquire(RequestContext.DEFAULT);
+    FutureTask<Connection> unsheddable =
+        new FutureTask<>(
+            () -> {
+              try (RequestContext.Scope unused = ShedRecord.attach(new ShedRecord())) {
+                ShedRecord.clearCurrent();
+                return new GatedDataSource(database, poolGate).getConnection();
+              }
+            });
+    new Thread(unsheddable).start();
+    Threads.waitUntil(() -> poolGate.getWaitingCount() == 1);
+    CompletableFuture<Permit> critical =
+        poolGate.acquireAsync(RequestContext.DEFAULT.withPriority(Priority.CRITICAL));
+    clock.advance(Duration.ofMillis(10));
+
+    holder.close();
+
+    assertThat(critical).isCompletedWithValueMatching(Permit::isGranted);
+    critical.join().close();
+    unsheddable.get().close();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.marisol.controls.fairness.OnSaleModel.Routing;
 import dev.marisol.controls.fairness.OnSaleModel.Shape;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,31 @@ class WaitingRoomTest {
 
     assertThat(first.findAdmissionTicket()).isNotNull();
     assertThat(second.findAdmissionTicket()).isNull();
+  }
+
+  @Test
+  void ticketFromBeforeTheClockWasSetBackIsAdmitted() {
+    AtomicLong epochSeconds = new AtomicLong(1000);
+    WaitingRoom room =
+        new WaitingRoom(
+            new byte[WaitingRoom.MIN_KEY_BYTES],
+            clock,
+            () -> Instant.ofEpochSecond(epochSeconds.get()).plusNanos(clock.nanoTime()));
+    overloadRoom(room);
+    WaitingRoom.Wait wait = room.findWait(1, null, Priority.NORMAL, false);
+    assertThat(wait).isNotNull();
+
+    epochSeconds.addAndGet(-300);
+    for (int second = 0; second < 60 && wait != null; second++) {
+      for (int index = 0; index < 10; index++) {
+        room.recordAnswer(Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(1)));
+        clock.advance(Duration.ofMillis(100));
+        room.findWait(99, null, Priority.NORMAL, false);
+      }
+      wait = room.findWait(1, wait.ticket(), Priority.NORMAL, false);
+    }
+
+    assertThat(wait).isNull();
   }
 
   private static void assertUtilizationAfterChange(Consumer<OnSaleModel> change) {
