@@ -95,8 +95,7 @@ final class ReportFilter {
     }
     // These shards have run since a restore of which this host has not heard.
     Set<Integer> missedShards =
-        marks.shards().keySet().stream()
-            .filter(report.marks().shards()::containsKey)
+        report.marks().shards().keySet().stream()
             .filter(shard -> marks.getRestoreMillis(shard) < report.marks().getRestoreMillis(shard))
             .collect(Collectors.toSet());
     boolean isOutdated = report.marks().lacksRestoreOf(marks);
@@ -111,6 +110,7 @@ final class ReportFilter {
     boolean hasOtherHistory =
         listShardsAhead(own, reported).stream().anyMatch(isDecidedByReport)
             || (!missedShards.isEmpty()
+                && !marks.equals(ChainMarks.NONE)
                 && (hasLaterMembership || own.hasLaterRetirement(reported)));
     if (hasOtherHistory) {
       return new Superseded(

@@ -100,9 +100,13 @@ class OtherHistoriesIT {
       }
 
       // If the partition ends early on a busy machine, the third replica has the bookings.
-      host.waitForStatus("high-water mark is 8| leader ");
+      host.waitForStatus("high-water mark is 8|[0-9] +leader ");
 
-      assertThat(riders.sendRequest("GET", 7)).isNotEqualTo(404);
+      // A refused leader takes a moment to hand over.
+      for (int attempt = 0; attempt < 10; attempt++) {
+        assertThat(riders.sendRequest("GET", 7)).isNotEqualTo(404);
+        Thread.sleep(200);
+      }
     }
   }
 

@@ -54,8 +54,10 @@ class ReportFilterTest {
     Claims served = new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE);
 
     assertThat(new Host(MARKS, MOVED).receiveReport(pending)).isInstanceOf(Accepted.class);
-    assertThat(new Host(MARKS, MOVED).receiveReport(served))
-        .isEqualTo(new Superseded(RepairReport.NONE));
+    for (ChainMarks own : List.of(MARKS, MARKS.restoreAt(5, Set.of()))) {
+      assertThat(new Host(own, MOVED).receiveReport(served))
+          .isEqualTo(new Superseded(RepairReport.NONE));
+    }
   }
 
   @Test
