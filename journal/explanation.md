@@ -58,6 +58,12 @@ The other, seed 2000040, is invalid without them, because its TTL of an hour cou
 
 The refill was named in 6 of the 40, and only that one needed it. The other five recovered within 0 to 11 s, against estimates of 11 to 26 s. So the estimate errs high, and sufficiency cost some precision.
 
+The margin was therefore removed: the refill is a cause only if the estimate exceeds the whole window. On 30 new collapses from seed 3000000 it is named in 2 instead of 5. The other three, with estimates of 11 to 19 s,
+recover in the fixed window without their named causes, as does every other explained one, and seed 1000011 keeps its cause. The named controls sufficed in all 29 that have a cause.
+
+Seed 3000011 has none, in 0.5.0 too. With timeouts of 22 s, every read stays stale at a hit ratio of 96%, and the store is 94.8% busy. The guess that its queue exceeded `max_staleness` was built and was wrong: the queue
+is 145 ms. `namesACauseOfReadsThatStayStale` is expected to fail.
+
 ## Out of CPU at 0.8 times the capacity
 
 The capacity of a node without CPU to spare was the most that it had served, or its healthy rate over its healthy utilization. A backlog makes each request dearer, so both overstate it. The demand then looked too small to overload the node, and retries were not named.

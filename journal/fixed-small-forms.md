@@ -44,3 +44,12 @@ On real processes on 2 cores, one run each:
 | The tutorial | collapsed, 101,548 lost | `admission` and `retry-budget`: recovered in 2.3 s, 2,154 lost of a limit of 3,750 |
 
 An earlier run of `cache-restart` was invalid with controls off, while other programs used the same cores.
+
+## With other seeds
+
+The forms for 2 cores of 29 scenarios were simulated again with seeds 2 and 3, CPU costs and the tail of the load, with controls off and on. 28 had one verdict for both seeds, and the expected one where their file states it.
+
+`brief-partition` did not. With controls off its form collapsed for seed 2 and recovered for seed 3, and the full scenario did the opposite. It lies at its tipping point, so no form can stand for it, and its two were removed
+(`SmallFormsTest.scenarioAtItsTippingPointHasNoForm`). That may also be what the three removed earlier have in common.
+
+The larger forms were not run again, and other control sets remain unverified. There are hundreds of those, each with its own tipping point, so a list of verified ones would refuse most commands on a small machine.

@@ -60,6 +60,15 @@ entries expired unread. Small runs preload in milliseconds, so none had shown it
 first five seconds, and 74% later.
 
 With `eviction: frequency`, the first five seconds still miss 7.6% in place of 6.1%, probably because the preloaded read counts are those of independent reads.
+Three repairs were tried later, on journeys of 20 reads and caches of 800 entries. None gave a flat miss ratio, so none was kept. A run of 900 s settles at about 4.5%.
+
+| preloaded counts; mean of 8 seeds | 0 to 4 s | 4 to 10 s | 40 to 99 s |
+|---|--:|--:|--:|
+| Independent reads, as shipped | 6.2% | 4.7% | 3.4% |
+| Plus the earlier reads of the journeys in progress | 2.7% | 4.8% | 3.4% |
+| The same, with the variance of reads that come 20 at a time | 4.8% | 7.1% | 5.7% |
+
+That variance alone raised the early misses of a smaller cache. At that size, which the expected failure in `SteadyStartTest` has, eight seeds miss 34.1% early and 33.7% late, so that test mostly shows its seed's noise.
 
 A service cannot skip steps, since later ones need its tokens. Its journeys really start one journey's length early, unrecorded.
 

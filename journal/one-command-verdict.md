@@ -105,3 +105,8 @@ An earlier attempt was `degraded`, with 30,263 connection errors: a new HTTP/2 e
 
 A fourth host joined three of `up` under 1,350 requests/s, on two shared cores. It took a node of each tier and then a replica, and goodput was 100% in every second with requests.
 Three seconds of the first change had none, since the built-in load restarts its generator to learn the new host's addresses.
+
+## Hundreds of faults
+
+An attempt to reproduce a check of several minutes failed. A simulation with 600 faults, 23 nodes and 32,000 late failures is checked in 8 s on four busy cores. About half of that is the least possible loss, whose links
+scan every earlier outage for each request. A binary search gave the same `result.json` in 10.9, 11.0 and 12.4 CPU seconds against 13.3, 11.7 and 12.6, which did not justify its code. Millions of late failures were not tried.

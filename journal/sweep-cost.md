@@ -36,3 +36,9 @@ and that is now most of the cost: about 130 complete runs of up to 1.7 million r
 | Stop a recovered run early | It gave a wrong safe load: see [sweep.md](sweep.md#no-early-stop-for-a-recovery) |
 | Simulate the 20 s before the trigger once for all rows | A running simulation is a graph of Java objects and closures, which cannot be copied |
 | The parallel collector in place of G1 | One small sweep with three jobs took 124 CPU seconds against 126, with 2.6 GiB against 1.8 |
+
+## What no sweep can find
+
+Whether a point recovers is not monotonic in the load or the seed, and only a run shows it. So for any finite set of runs, a chain that fails between two of them, or for another seed, gives the same map as a safe one.
+More runs move that limit and do not remove it: `--all-seeds` more than doubles a sweep of 2,400 CPU seconds, to find a range of 4% for one seed where the rotation finds one of 12%. It stays an option.
+`SweepTest` has an expected failure for each of the two misses.

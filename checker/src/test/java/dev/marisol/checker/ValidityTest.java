@@ -233,7 +233,7 @@ class ValidityTest extends RunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void opensRunOfRelease(String release) throws IOException {
     RunResult result = RunChecker.checkRun(List.of(Path.of("src/test/resources/run-" + release)));
 

@@ -37,9 +37,6 @@ public final class Explainer {
   /** Beside another saturated tier, the store is named if it can cause this share of the losses. */
   private static final double MIN_STORE_LOSS_SHARE = 0.25;
 
-  /** The estimate leaves out the queries for a key whose fill is queued, so it gets a margin. */
-  private static final double MIN_SLOW_REFILL_WINDOW_SHARE = 0.5;
-
   /** Times are printed in tenths of a second, within which a cause stays before its findings. */
   private static final Comparator<Explanation.Step> BY_TIME =
       Comparator.comparingLong(step -> Math.round(10 * step.timeSeconds()));
@@ -216,8 +213,7 @@ public final class Explainer {
       causes.addAll(demand.findIncreases());
     }
     if (refillTime.estimateSeconds(resource, demand)
-        > MIN_SLOW_REFILL_WINDOW_SHARE
-            * Nanos.toSeconds((double) events.run().recoveryWindowNanos())) {
+        > Nanos.toSeconds((double) events.run().recoveryWindowNanos())) {
       causes.add(OverloadCause.SLOW_REFILL);
     }
     return causes;

@@ -35,14 +35,14 @@
   set: {scale: 0.04, topology.gateways: 2, topology.booking_nodes: 2, topology.store_shards: 1,
         gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 33s}
 
-- scenarios: [cold-cache, cold-start, steady, store-slowdown, surge, incidents/brief-partition,
+- scenarios: [cold-cache, cold-start, steady, store-slowdown, surge,
               incidents/feed-partition, incidents/long-timeout, incidents/store-latency,
               incidents/two-overloaded-tiers]
   set: {scale: 0.25, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         topology.store_shards: 2, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
         cache.ttl: 31.1s, cache.max_entries: 400000}
 
-- scenarios: [cold-cache, cold-start, steady, store-slowdown, surge, incidents/brief-partition,
+- scenarios: [cold-cache, cold-start, steady, store-slowdown, surge,
               incidents/feed-partition, incidents/long-timeout, incidents/store-latency,
               incidents/two-overloaded-tiers]
   set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,

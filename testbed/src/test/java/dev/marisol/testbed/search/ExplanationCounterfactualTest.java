@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests explanations by removing the causes that they name, or the others, and running again. */
 @SlowSimulation
@@ -153,6 +154,14 @@ class ExplanationCounterfactualTest {
   @Test
   void recoversFromSlowRefillWithoutNamedCauses() throws Exception {
     assertThat(listInsufficientExplanations(1_000_011, 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No cause describes reads that stay stale without a saturated resource",
+      withExceptions = AssertionError.class)
+  void namesACauseOfReadsThatStayStale() throws Exception {
+    assertThat(listInsufficientExplanations(3_000_011, 1)).isEmpty();
   }
 
   private List<String> listInsufficientExplanations(int firstSeed, int expectedCollapseCount)

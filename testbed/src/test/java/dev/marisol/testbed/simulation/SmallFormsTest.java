@@ -10,8 +10,10 @@ import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.SmallForms;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +24,15 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @SlowSimulation
 class SmallFormsTest {
+  /** With controls off, both it and its former forms collapse for some seeds, but not the same. */
+  @Test
+  void scenarioAtItsTippingPointHasNoForm() {
+    assertThat(
+            SmallForms.listForms(
+                ScenarioDocument.load("../scenarios/incidents/brief-partition.yaml")))
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "cache-restart, off, COLLAPSED",

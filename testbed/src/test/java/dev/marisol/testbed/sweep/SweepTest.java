@@ -193,6 +193,21 @@ class SweepTest {
   @CsvSource({"1, 35500, false", "2, 35500, false", "3, 35500, false", "2, 9000, true"})
   void findsARangeInWhichOnlyOneSeedFails(long failingSeed, int firstRate, boolean runsAllSeeds)
       throws Exception {
+    assertFindsRangeOfOneSeed(failingSeed, firstRate, runsAllSeeds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Far from a boundary, each point runs one seed",
+      withExceptions = AssertionError.class)
+  void findsADistantRangeOfAnyOneSeedByDefault() throws Exception {
+    for (long seed = 1; seed <= 3; seed++) {
+      assertFindsRangeOfOneSeed(seed, 9000, false);
+    }
+  }
+
+  private void assertFindsRangeOfOneSeed(long failingSeed, int firstRate, boolean runsAllSeeds)
+      throws Exception {
     PointClassifier classifier =
         (scenario, controls, mayStopEarly) -> {
           double rate = scenario.workload().rateProfile().getRate(0);
