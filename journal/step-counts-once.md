@@ -21,7 +21,10 @@ The engine's `RESEND` and `FAIL` are gone, and the checker needs no rule for hop
 | Each hop is a further attempt of one request | Not built. Hops would use up `rider.retries`, and look like amplification |
 | Hops inside the attempt | Chosen. `service-journeys.md` had rejected it, because their load would be missing from the record. Version 6 of the history therefore lists an attempt's earlier responses, and `statuses` counts them |
 
-A retry used to repeat the hop that had failed. A rider who had been sent to an apology page then never returned to the real one. It now starts the step again, except after a write that was redirected to its result, which must not be repeated.
+A retry used to repeat the hop that had failed. A rider who had been sent to an apology page then never returned to the real one. It now starts the step again, with the same `{id}`.
+
+**I first made an exception** for a write that had been redirected to a GET, taking that for its result. A model tester redirected an order without a session to `/auth/start`, and from there to the login page.
+After the login only `/auth/start` was sent again, and 375 of 1,372 answered orders were never placed. Trusting only a 303 would leave the same gap, since frameworks use it for both. The exception is gone. A write whose result page fails is repeated, as after a timeout.
 
 ## A token that is rejected without a 401
 

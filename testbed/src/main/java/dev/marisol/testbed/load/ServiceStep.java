@@ -75,10 +75,10 @@ public final class ServiceStep implements Message {
   private final List<ServiceResponse> earlierResponses = new ArrayList<>(0);
 
   /**
-   * Where an attempt begins: at the step's own request, until a write has been redirected to its
-   * result. From then on only the result is fetched again, so that the write is not repeated.
+   * The step's own request, at which every retry and resend begins. The target of a redirect may be
+   * an error or sign-in page, whose later success would not show that a write has taken effect.
    */
-  private Exchange start;
+  private final Exchange start;
 
   private Exchange current;
 
@@ -189,6 +189,7 @@ public final class ServiceStep implements Message {
       followRedirect(reply.response().statusCode(), details.redirect());
     } else if (details.needsLogin()) {
       rejectionCount++;
+      current = start;
       if (!session.hasNewerLogin()) {
         hasRenewedLogin = true;
         startLogin();
@@ -216,11 +217,8 @@ public final class ServiceStep implements Message {
   private void followRedirect(int statusCode, SessionRules.Redirect redirect) {
     if (login != null) {
       login = login.followRedirect(statusCode, redirect);
-      return;
-    }
-    current = current.followRedirect(statusCode, redirect);
-    if (current.isChangedToGet() && !start.isChangedToGet()) {
-      start = current;
+    } else {
+      current = current.followRedirect(statusCode, redirect);
     }
   }
 

@@ -206,20 +206,24 @@ class ServiceSessionTest {
     assertThat(reply.response().rejectsOldCredentials()).isFalse();
   }
 
-  @Test
-  void repeatsNoWriteWhoseResultPageFailed() throws IOException {
+  /** The first redirect may be the write's result, or the first hop of its refusal. */
+  @ParameterizedTest
+  @CsvSource({"302, 302", "303, 302", "303, 401", "302, 500", "303, 500", "307, 500"})
+  void repeatsTheWriteIfItsRedirectsEndWithoutAnAnswer(int firstStatus, int lastStatus)
+      throws IOException {
     holdSeat("h1");
-    answerLogin("t");
+    answerLogin("expired");
     sendRequest(PAY);
-    sendResponse(307, "", "location: /leader");
+    long id = request.id();
+    sendResponse(firstStatus, "", "location: /auth/start");
     sendRequest(PAY);
-    sendResponse(500, "");
-    assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
 
-    sendResponse(303, "", "location: /receipt");
-    sendRequest(PAY);
-    sendResponse(500, "");
-    assertThat(sendRequest(PAY)).isEqualTo("GET /receipt");
+    if (sendResponse(lastStatus, "", "location: /api/sessions/3") == Result.RESEND) {
+      answerLogin("renewed");
+    }
+
+    assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
+    assertThat(request.id()).isEqualTo(id);
   }
 
   @Test
