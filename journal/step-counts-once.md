@@ -32,6 +32,8 @@ A redirect to the login page, or a GraphQL error, made a healthy service `collap
 
 - The login page is the path of `service.login` by default. Where it is another path or a single sign-on host, nothing in a response tells it from a receipt, so the new key `service.login_page` names it.
   An earlier guess from the record alone was reverted; see `service-journeys.md`.
+- A model tester found two gaps in the first match, each a run that placed no order and passed. A page given as a URL missed a relative redirect behind the proxy, whose origin differs; a page of the service now matches under each of its origins.
+  A login such as `/signin?user=u7` needed its query in the redirect; the query now counts only where it selects the page.
 - GraphQL's specification has no code for this. The four that are recognized were written from memory of Apollo, Spring, Hot Chocolate and Hasura.
 
 ## A collapsed token store was `invalid`

@@ -11,6 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class ServiceSession {
   private static final String CLIENT_ID_HEADER = ClientIds.HEADER.toLowerCase(Locale.ROOT);
 
-  /** What all sessions of one event loop share. */
+  /**
+   * What all sessions of one event loop share.
+   *
+   * @param loginPageQuery what a redirect to the path of {@code login} must have to name its page
+   */
   public record Context(
       ServiceSpec service,
       @Nullable RequestTemplate login,
+      String loginPageQuery,
       LongSupplier idSupplier,
       LongSupplier nanoClock) {
     /** {@code templates} are those of {@code service}. */
@@ -38,8 +46,31 @@ public final class ServiceSession {
               .filter(template -> template.getSpec().equals(service.login()))
               .findFirst()
               .orElse(null),
+          findLoginPageQuery(service),
           idSupplier,
           nanoClock);
+    }
+
+    /**
+     * A login's query is normally its input. If another request has the same path, as with {@code
+     * /index.php?page=login}, its parameters without a placeholder select the page.
+     */
+    private static String findLoginPageQuery(ServiceSpec service) {
+      ServiceSpec.RequestSpec login = service.login();
+      if (login == null
+          || service.requests().stream().noneMatch(other -> hasSamePath(other, login))) {
+        return "";
+      }
+      return Stream.of(StringUtils.split(StringUtils.substringAfter(login.path(), '?'), '&'))
+          .filter(parameter -> !parameter.contains("{"))
+          .collect(Collectors.joining("&", "?", ""));
+    }
+
+    private static boolean hasSamePath(
+        ServiceSpec.RequestSpec other, ServiceSpec.RequestSpec login) {
+      return !other.equals(login)
+          && StringUtils.substringBefore(other.path(), '?')
+              .equals(StringUtils.substringBefore(login.path(), '?'));
     }
 
     /** Returns the path of the service's URL, which precedes that of each request. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,7 +176,10 @@ public final class ServiceStep implements Message {
     }
     return loginTemplate == null
         ? null
-        : context.getBasePath() + loginTemplate.createPath(keyRank, start.id(), values);
+        : context.getBasePath()
+            + StringUtils.substringBefore(
+                loginTemplate.createPath(keyRank, start.id(), values), '?')
+            + context.loginPageQuery();
   }
 
   /** Receives the reply to the latest HTTP request, and returns whether another has to follow. */

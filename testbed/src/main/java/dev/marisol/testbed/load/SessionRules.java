@@ -105,8 +105,11 @@ record SessionRules(
     try {
       URI page = parseUrl(loginPage);
       URI url = location.target();
-      return (page.isAbsolute() ? hasSameOrigin(page, url) : isWithinService(location))
-          && getPath(page).equals(getPath(url))
+      // A page of the service is the same under each of its origins, and so behind the proxy.
+      boolean isOwnPage =
+          !page.isAbsolute() || isWithinService(new Location(location.base(), page));
+      return (isOwnPage ? isWithinService(location) : hasSameOrigin(page, url))
+          && getPageName(page).equals(getPageName(url))
           && listParameters(url).containsAll(listParameters(page));
     } catch (URISyntaxException e) {
       // Nothing that findLocation returns can equal such a path.
@@ -122,6 +125,13 @@ record SessionRules(
 
   private static String getPath(URI url) {
     return url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+  }
+
+  /**
+   * Returns the path without a final slash, and without a parameter such as {@code ;jsessionid=1}.
+   */
+  private static String getPageName(URI url) {
+    return StringUtils.stripEnd(StringUtils.substringBefore(url.getRawPath(), ';'), "/");
   }
 
   private static List<String> listParameters(URI url) {

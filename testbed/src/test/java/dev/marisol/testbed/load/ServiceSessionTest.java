@@ -174,6 +174,9 @@ class ServiceSessionTest {
     "/sign-in, /sign-in?next=%2Forders, true",
     "/sign-in, https://www.shop.test/sign-in, true",
     "/sign-in, /sign-in/help, false",
+    "/sign-in, /sign-in/, true",
+    "/sign-in, /sign-in;jsessionid=1, true",
+    "https://www.shop.test/sign-in, /sign-in, true",
     "/?page=login, /?next=1&page=login, true",
     "/?page=login, /?page=receipt, false",
     "https://sso.test/authorize, https://sso.test/authorize?client=shop, true",
@@ -189,6 +192,26 @@ class ServiceSessionTest {
     sendResponse(302, "", "location: " + location);
 
     assertThat(sendRequest(PAY)).startsWith(expectedLogin ? "POST /api/sessions/3" : "GET ");
+  }
+
+  /** The query identifies the page only where another request has the same path. */
+  @ParameterizedTest
+  @CsvSource({
+    "/events, /sign-in?user=u{client_index}&remember=1, /api/sign-in?next=a, true",
+    "/app?page=events, /app?page=login&user=u{client_index}, /api/app?next=a&page=login, true",
+    "/app?page=events, /app?page=login&user=u{client_index}, /api/app?page=receipt, false"
+  })
+  void findsThePageOfALoginWithAQuery(
+      String browsePath, String loginPath, String location, boolean expectedLogin) {
+    loadScenario(
+        DOCUMENT
+            .withAssignment("service.requests.0.path='" + browsePath + "'")
+            .withAssignment("service.requests.1.path='" + loginPath + "'"));
+    sendRequest(BROWSE);
+
+    sendResponse(302, "", "location: " + location);
+
+    assertThat(sendRequest(BROWSE)).startsWith(expectedLogin ? "POST " : "GET ");
   }
 
   @Test
