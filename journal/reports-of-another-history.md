@@ -51,6 +51,15 @@ A replaced directory is now set aside only once the leader hears from every memb
 A restore keeps the ids of the marks that it voids, so a host that missed it is still known as the chain's. It can also cover one shard. Before, accepting one shard discarded the marks of all.
 No rule could choose the shard by itself, since one machine holds them all, so this needed the option `--shard`. `high-water-marks.json` has format version 2 for both.
 
+## Who exits
+
+A host that started first on another chain's directory made the healthy ones exit, since each ended at its first contradiction. A model tester found that in the new code, and 0.5.0 did it too.
+A host now exits only if the other chain serves, or has at least as many hosts once all those with a replica have replied. See `ForeignHostsTest`.
+
+The same tester then lost 100 of 200 bookings with the first version of the filter. A copy was restored as a drill and served, and later one host of the real chain started on it.
+Its restore was the latest, so the three serving hosts took themselves for outdated. A restore under which a shard has already run now counts only from a host that serves, or from most hosts of a chain that starts.
+Requiring a serving host alone was rejected on paper: with `replicas: 1`, the chain cannot serve without the host that missed the restore.
+
 ## Cost
 
 A leader compares a few hashes five times a second. A returning host with another history starts twice.

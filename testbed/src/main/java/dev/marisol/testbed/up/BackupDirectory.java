@@ -14,6 +14,7 @@ import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,10 +113,7 @@ public final class BackupDirectory {
           try (FileStorage destination =
               FileStorage.open(dataDirectory.resolve(topology.getNodeName(node)))) {
             LedgerBackup.restoreReplica(
-                name -> new BufferedInputStream(Files.newInputStream(path.resolve(name))),
-                destination,
-                identity,
-                manifest.shards().get(identity.shard()));
+                this::openFile, destination, identity, manifest.shards().get(identity.shard()));
           }
         }
       }
@@ -138,6 +136,13 @@ public final class BackupDirectory {
     if (Files.deleteIfExists(getRestoreMarker())) {
       DurableFiles.syncPath(getRestoreMarker().resolveSibling(""));
     }
+  }
+
+  private InputStream openFile(String name) throws IOException {
+    if (!Files.exists(path.resolve(name))) {
+      throw new DataDirectoryException(name + " is missing");
+    }
+    return new BufferedInputStream(Files.newInputStream(path.resolve(name)));
   }
 
   private Path getRestoreMarker() {

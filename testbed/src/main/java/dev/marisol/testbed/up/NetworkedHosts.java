@@ -61,6 +61,7 @@ final class NetworkedHosts implements OtherHosts {
   private final MarkFile markFile;
   private final KnownMarks marks;
   private final ReportFilter filter;
+  private final ForeignHosts foreignHosts;
   private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
   private final JoinOrder joinOrder;
@@ -85,8 +86,9 @@ final class NetworkedHosts implements OtherHosts {
     this.repairs = repairs;
     this.cluster = cluster;
     this.markFile = markFile;
+    foreignHosts = new ForeignHosts(layout.hostIndex());
     marks = markFile.getKnownMarks();
-    filter = new ReportFilter(topology, group.getLoop()::nanoTime);
+    filter = new ReportFilter(topology, marks.getMarks(), group.getLoop()::nanoTime);
     this.nodesWithFiles = nodesWithFiles;
     this.membership = membership;
     HostList hosts = membership.getHosts();
@@ -151,7 +153,7 @@ final class NetworkedHosts implements OtherHosts {
     return Futures.waitUntil(
             group.getLoop(),
             () ->
-                hostConflict != null
+                findHostConflict().isPresent()
                     || (joinOrder.hasJoined() && (isChainServing || hasReportsOfAllReplicas())))
         .thenApply(known -> reportsByHost.values().stream().map(ReceivedReport::report).toList());
   }
@@ -165,7 +167,16 @@ final class NetworkedHosts implements OtherHosts {
 
   @Override
   public Optional<String> findHostConflict() {
-    return Optional.ofNullable(hostConflict);
+    return Optional.ofNullable(hostConflict)
+        .or(
+            () ->
+                foreignHosts
+                    .findRefusal(reportsByHost.keySet(), listReplicaHosts())
+                    .filter(refusal -> !isChainServing));
+  }
+
+  private Set<Integer> listReplicaHosts() {
+    return findOtherHosts(Set.copyOf(Target.parse("store", topology).nodeIndexes()));
   }
 
   @Override
@@ -474,16 +485,22 @@ final class NetworkedHosts implements OtherHosts {
   private boolean tryAcceptReport(Report report, long requestNanos) {
     ReportFilter.Decision decision =
         filter.filterReport(
-            new ReportFilter.Claims(report.marks(), report.confirmedShards(), report.repairs()),
+            new ReportFilter.Claims(
+                report.marks(),
+                report.confirmedShards(),
+                report.repairs(),
+                report.isServing()
+                    || (!acceptsRequests
+                        && foreignHosts.isOutnumberedByRestore(
+                            reportsByHost.keySet(), listReplicaHosts()))),
             marks.getMarks(),
             repairs.getReport(),
             membership.isAheadOf(report.tiers(), report.addedHosts()));
     if (decision instanceof ReportFilter.Foreign foreign) {
-      hostConflict =
-          "host %d and host %d have directories of different chains: their marks of store-%d contradict. Give the host with the wrong one its own directory, or an empty --output"
-              .formatted(layout.hostIndex(), report.host(), foreign.shard());
+      foreignHosts.addHost(report.host(), foreign, report.isServing());
       return false;
     }
+    foreignHosts.removeHost(report.host());
     if (decision instanceof ReportFilter.Superseded superseded) {
       group.fail(new SupersededDirectoryException(report, superseded.repairs()));
       return false;

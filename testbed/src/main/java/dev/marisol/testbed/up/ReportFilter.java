@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.repair.RepairReport;
 import dev.marisol.testbed.repair.ReplicaLocations;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,8 @@ import java.util.stream.Collectors;
  *       have been compared with those of the leader's host. Confirmed locations are raised only by
  *       confirmed ones. So a {@code repairs.json} counts only for a shard without a leader, which
  *       may need it to start.
+ *   <li>A restore under which a shard has already run may be that of a copy. It is taken only from
+ *       a host that serves, or from most hosts.
  *   <li>A host that knows more than the chain has the directory of a copy, or of the time before a
  *       restore. It must start again with the chain's state.
  * </ul>
@@ -33,14 +36,22 @@ final class ReportFilter {
   /** Longer than an election, so that none lets a stored location in. */
   private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-  /** The parts of a {@link HostMessage.Report} that show its sender's history. */
-  record Claims(ChainMarks marks, Set<Integer> confirmedShards, RepairReport repairs) {}
+  /**
+   * The parts of a {@link HostMessage.Report} that show its sender's history.
+   *
+   * @param isOfRunningChain whether the sender serves, or most hosts share its restores
+   */
+  record Claims(
+      ChainMarks marks,
+      Set<Integer> confirmedShards,
+      RepairReport repairs,
+      boolean isOfRunningChain) {}
 
   /** What to do with a report. */
   sealed interface Decision {}
 
-  /** The sender's marks of {@code shard} are of another chain. */
-  record Foreign(int shard) implements Decision {}
+  /** The sender's marks of {@code shard} are of another chain, or ran apart since a restore. */
+  record Foreign(int shard, boolean hasLaterRestore) implements Decision {}
 
   /** The sender has yet to hear of a restore. */
   record Outdated() implements Decision {}
@@ -52,20 +63,25 @@ final class ReportFilter {
   record Accepted(RepairReport repairs) implements Decision {}
 
   private final Topology topology;
+  private final ChainMarks startMarks;
   private final LongSupplier nanoClock;
   private final Map<Integer, Long> leaderSeenNanosByShard = new TreeMap<>();
 
   /** The shards of which this host has no location that only a file vouches for. */
   private final Set<Integer> comparedShards = new TreeSet<>();
 
-  ReportFilter(Topology topology, LongSupplier nanoClock) {
+  /** {@code startMarks} are those in this host's directory. */
+  ReportFilter(Topology topology, ChainMarks startMarks, LongSupplier nanoClock) {
+    this.startMarks = startMarks;
     this.topology = topology;
     this.nanoClock = nanoClock;
   }
 
   /** Returns whether a host with the marks {@code other} is of this chain and its last restore. */
   static boolean isOfSameHistory(ChainMarks marks, ChainMarks other) {
-    return marks.findContradiction(other).isEmpty() && !other.lacksRestoreOf(marks);
+    return marks.findContradiction(other).isEmpty()
+        && !other.lacksRestoreOf(marks)
+        && listShardsRunSinceRestore(other, marks).isEmpty();
   }
 
   /** Records that {@code shard} has a serving leader, which {@code isLocal} puts on this host. */
@@ -91,13 +107,19 @@ final class ReportFilter {
       Claims report, ChainMarks marks, RepairReport repairs, boolean hasLaterMembership) {
     Optional<Integer> foreignShard = marks.findContradiction(report.marks());
     if (foreignShard.isPresent()) {
-      return new Foreign(foreignShard.get());
+      return new Foreign(foreignShard.get(), false);
     }
-    // These shards have run since a restore of which this host has not heard.
-    Set<Integer> missedShards =
-        report.marks().shards().keySet().stream()
-            .filter(shard -> marks.getRestoreMillis(shard) < report.marks().getRestoreMillis(shard))
-            .collect(Collectors.toSet());
+    Optional<Integer> divergedShard =
+        listShardsRunSinceRestore(startMarks, report.marks()).stream()
+            .filter(report.marks().shards()::containsKey)
+            .findFirst();
+    if (divergedShard.isPresent()) {
+      return new Foreign(divergedShard.get(), false);
+    }
+    List<Integer> missedShards = listShardsRunSinceRestore(report.marks(), marks);
+    if (!missedShards.isEmpty() && !report.isOfRunningChain() && !marks.equals(ChainMarks.NONE)) {
+      return new Foreign(missedShards.get(0), true);
+    }
     boolean isOutdated = report.marks().lacksRestoreOf(marks);
     Predicate<Integer> isDecidedByReport =
         shard ->
@@ -135,6 +157,16 @@ final class ReportFilter {
         .filter(shard -> !listShardsAhead(own, reported).contains(shard))
         .forEach(comparedShards::add);
     return new Accepted(report.repairs().withLocations(accepted));
+  }
+
+  /**
+   * Returns the shards that have a mark in {@code first}, under a restore that {@code second}
+   * lacks.
+   */
+  private static List<Integer> listShardsRunSinceRestore(ChainMarks first, ChainMarks second) {
+    return first.shards().keySet().stream()
+        .filter(shard -> first.getRestoreMillis(shard) > second.getRestoreMillis(shard))
+        .toList();
   }
 
   /** Returns the shards in which {@code first} has a higher generation than {@code second}. */

@@ -37,11 +37,12 @@ class ReportFilterTest {
     ChainMarks foreign = ChainMarks.fromList(List.of(new HighWaterMark(8, 9, 5)));
 
     assertThat(
-            new Host(MARKS, RepairReport.NONE).receiveReport(new Claims(foreign, Set.of(0), MOVED)))
-        .isEqualTo(new Foreign(0));
+            new Host(MARKS, RepairReport.NONE)
+                .receiveReport(new Claims(foreign, Set.of(0), MOVED, true)))
+        .isEqualTo(new Foreign(0, false));
     assertThat(
-            new Host(RESTORED_MARKS, RepairReport.NONE)
-                .receiveReport(new Claims(MARKS, Set.of(0), MOVED)))
+            new Host(MARKS.restoreAt(9, Set.of()), RepairReport.NONE)
+                .receiveReport(new Claims(MARKS, Set.of(0), MOVED, true)))
         .isEqualTo(new Outdated());
   }
 
@@ -50,8 +51,8 @@ class ReportFilterTest {
    */
   @Test
   void hostDropsItsRepairsOnlyIfTheShardHasRunSinceTheRestore() {
-    Claims pending = new Claims(MARKS.restoreAt(9, Set.of()), Set.of(), RepairReport.NONE);
-    Claims served = new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE);
+    Claims pending = new Claims(MARKS.restoreAt(9, Set.of()), Set.of(), RepairReport.NONE, true);
+    Claims served = new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE, true);
 
     assertThat(new Host(MARKS, MOVED).receiveReport(pending)).isInstanceOf(Accepted.class);
     for (ChainMarks own : List.of(MARKS, MARKS.restoreAt(5, Set.of()))) {
@@ -60,17 +61,30 @@ class ReportFilterTest {
     }
   }
 
+  /** As after a drill, in which a copy of the chain was restored and served. */
+  @Test
+  void restoredCopyAndChainAreForeignToEachOther() {
+    assertThat(
+            new Host(MARKS, MOVED)
+                .receiveReport(new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE, false)))
+        .isEqualTo(new Foreign(0, true));
+    assertThat(
+            new Host(RESTORED_MARKS, RepairReport.NONE)
+                .receiveReport(new Claims(MARKS, Set.of(0), MOVED, true)))
+        .isEqualTo(new Foreign(0, false));
+  }
+
   @Test
   void storedLocationCountsOnlyOnceTheShardHasHadNoLeaderForSeconds() {
     Host host = new Host(MARKS, RepairReport.NONE);
     host.filter.recordLeader(0, true);
 
     nowNanos += SECONDS.toNanos(2);
-    host.receiveReport(new Claims(MARKS, Set.of(), MOVED));
+    host.receiveReport(new Claims(MARKS, Set.of(), MOVED, true));
     assertThat(host.repairs).isEqualTo(RepairReport.NONE);
 
     nowNanos += SECONDS.toNanos(2);
-    host.receiveReport(new Claims(MARKS, Set.of(), MOVED));
+    host.receiveReport(new Claims(MARKS, Set.of(), MOVED, true));
     assertThat(host.repairs).isEqualTo(MOVED);
   }
 
@@ -112,16 +126,17 @@ class ReportFilterTest {
 
   private final class Host {
     final ChainMarks marks;
-    ReportFilter filter = new ReportFilter(TOPOLOGY, () -> nowNanos);
+    ReportFilter filter;
     RepairReport repairs;
 
     Host(ChainMarks marks, RepairReport repairs) {
       this.marks = marks;
       this.repairs = repairs;
+      filter = new ReportFilter(TOPOLOGY, marks, () -> nowNanos);
     }
 
     Claims createClaims() {
-      return new Claims(marks, filter.listConfirmedShards(), repairs);
+      return new Claims(marks, filter.listConfirmedShards(), repairs, true);
     }
 
     Decision receiveReport(Claims report) {
@@ -130,7 +145,7 @@ class ReportFilterTest {
         repairs =
             repairs.withLocations(repairs.locations().mergeWith(accepted.repairs().locations()));
       } else if (decision instanceof Superseded superseded) {
-        filter = new ReportFilter(TOPOLOGY, () -> nowNanos);
+        filter = new ReportFilter(TOPOLOGY, marks, () -> nowNanos);
         repairs = superseded.repairs();
       }
       return decision;

@@ -8,7 +8,6 @@ import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -63,20 +62,16 @@ public final class LedgerBackup {
     LedgerCopy copy =
         new LedgerCopy(new RecordFile(destination, DataDirectory.LEDGER_NAME, identity, false));
     String fileName = getFileName(identity);
-    boolean isMissing = false;
+
     try (InputStream input = source.openFile(fileName)) {
       new LedgerBackup(destination, identity)
           .file.readRecords(
               input,
               Long.MAX_VALUE,
               (payload, prefix) -> copy.addBooking(BookingFormat.readBooking(payload)));
-    } catch (NoSuchFileException missing) {
-      isMissing = true;
     }
     LedgerDigest digest = copy.finishFile();
-    if (isMissing
-        || digest.bookingCount() != expected.bookingCount()
-        || digest.hash() != expected.hash()) {
+    if (digest.bookingCount() != expected.bookingCount() || digest.hash() != expected.hash()) {
       throw new DataDirectoryException(
           "%s is missing, damaged or from another backup: it has %d valid bookings, expected %d"
               .formatted(fileName, digest.bookingCount(), expected.bookingCount()));
