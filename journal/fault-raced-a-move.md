@@ -14,4 +14,5 @@ Forwarding the fault on to the new host was the alternative, but the operator ma
 
 **Found by** two model testers. With `error store-0 --share 1` active, 100 of 100 bookings failed; after a `retire` moved the leader, 100 of 100 succeeded, while `status` still listed the fault.
 Each host got only the share of the nodes that it had at that moment. A fault on a replica now goes to every host, as a partition does, unless it is one that a repair ends. A host that is down at the time still misses it, as the manual says.
-`WholeChainCommandsIT.faultOfAReplicaReachesEveryHost` shows it.
+At first every host also reported such a fault, so `status` kept listing it after a restart of the replica's host had ended it; a model tester found that. Only a host with a target reports it now.
+`WholeChainCommandsIT.faultOfAReplicaFollowsItsMoveAndEndsWithItsHost` shows both.

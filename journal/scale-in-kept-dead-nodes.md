@@ -17,6 +17,7 @@ each node that it added is one, and names any other member that is not. In `run`
 Refusing a scale-in beside a dead node was the other option. An autoscaler has nobody to refuse to, and replacing a dead node by a scale-in and a scale-out is a reasonable thing to do.
 
 **A removed node's machine is gone,** in a live chain, and so are its kill, restart and pause. A `run` keeps them, since its checker takes a `kill` for lasting until the end.
+A drain is shared state of all hosts and ends on its own timer, so a scale-out skips a drained slot instead.
 
 **An autoscaler needs a majority,** both when it measures and when it acts. Checking only at the act left a gap: a host that had been cut off could act just after the cut on what it had measured during it.
 Retired hosts do not count, or replacing three of five machines would end autoscaling. The cost: a chain of two hosts does not autoscale while one is down. A manual `scale` needs no majority, since the operator asked for it.

@@ -47,7 +47,10 @@ final class LiveFaults {
   private final LocalNodes nodes;
   private final OtherHosts otherHosts;
   private final SecureRandom random = new SecureRandom();
-  private final List<FaultSummary> activeFaults = new ArrayList<>();
+
+  /** With the nodes that each acts on. A partition or a drain acts on those of every host. */
+  private final Map<FaultSummary, Predicate<Integer>> activeFaults = new LinkedHashMap<>();
+
   private final List<Integer> reservedDisks = new ArrayList<>();
   private int nextFaultIndex;
 
@@ -59,7 +62,13 @@ final class LiveFaults {
   }
 
   NodeStates getLocalStates() {
-    return nodes.getStates(activeFaults, reservedDisks);
+    // A host that only keeps a replica's fault for a possible move cannot tell whether it lasts.
+    List<FaultSummary> effectiveFaults =
+        activeFaults.entrySet().stream()
+            .filter(entry -> nodes.cluster().listLocalSlots().stream().anyMatch(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return nodes.getStates(effectiveFaults, reservedDisks);
   }
 
   /** Returns the labels of the active faults of which this host has no share. */
@@ -200,7 +209,8 @@ final class LiveFaults {
         CompletableFuture.allOf(
             active.applied(), nodes.injector().endKills(isRestart ? targets : Set.of()));
     FaultSummary summary = new FaultSummary(request.id(), request.label(), fault.damagesDisk());
-    activeFaults.add(summary);
+    activeFaults.put(
+        summary, actsOnAllHosts(fault) ? node -> true : collectTargets(share)::contains);
     CompletableFuture<Void> removed = active.removed().thenRun(() -> activeFaults.remove(summary));
     UnaryOperator<String> checkTargets =
         notes -> {
@@ -227,15 +237,18 @@ final class LiveFaults {
         .thenApply(checkTargets);
   }
 
-  /**
-   * The senders enforce a partition and the callers avoid a drained node, on whichever host. Any
-   * host may become that of a replica, whose faults then go on unless they act on its process.
-   */
+  /** The senders enforce a partition and the callers avoid a drained node, on whichever host. */
+  private static boolean actsOnAllHosts(Fault fault) {
+    return fault instanceof Fault.Partition || fault instanceof Fault.Drain;
+  }
+
+  /** Any host may become that of a replica, whose faults go on unless they act on its process. */
   private static boolean involvesAllHosts(Fault fault) {
     return switch (fault.type()) {
-      case PARTITION, DRAIN -> true;
       case KILL, RESTART, PAUSE -> false;
-      default -> fault.targets().stream().anyMatch(target -> target.tier() == Tier.STORE);
+      default ->
+          actsOnAllHosts(fault)
+              || fault.targets().stream().anyMatch(target -> target.tier() == Tier.STORE);
     };
   }
 

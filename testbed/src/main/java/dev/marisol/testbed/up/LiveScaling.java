@@ -237,6 +237,7 @@ public final class LiveScaling implements Autoscaler.Resizer {
         .selectOwners(
             getLatestChange(tier).ranges().listOwners(),
             index -> nodes.canServe(scenario.topology().getNodeIndex(tier, index), states),
+            index -> getScaler().isDrained(scenario.topology().getNodeIndex(tier, index)),
             count);
   }
 

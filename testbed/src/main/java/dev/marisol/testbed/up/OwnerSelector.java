@@ -32,16 +32,17 @@ final class OwnerSelector {
     this.freeCountsByHost = new HashMap<>(freeCountsByHost);
   }
 
-  /** Returns {@code count} nodes, or as many as fit. */
-  Set<Integer> selectOwners(Set<Integer> previousOwners, IntPredicate canServe, int count) {
+  /** Returns {@code count} nodes, or as many as fit. A drained slot would stay stopped if added. */
+  Set<Integer> selectOwners(
+      Set<Integer> previousOwners, IntPredicate canServe, IntPredicate isDrained, int count) {
     List<Integer> rankedOwners = ClusterScaler.rankOwners(previousOwners, canServe);
     rankedOwners.stream()
         .filter(slot -> freeCountsByHost.containsKey(hostsBySlot.get(slot)))
         .limit(count)
         .forEach(owners::add);
     int evenShare = (int) Math.ceil((double) count / Math.max(1, freeCountsByHost.size()));
-    addOwners(count, host -> host >= originalHostCount && countOwners(host) < evenShare);
-    addOwners(count, host -> true);
+    addOwners(count, isDrained, host -> host >= originalHostCount && countOwners(host) < evenShare);
+    addOwners(count, isDrained, host -> true);
     rankedOwners.stream()
         .filter(slot -> !owners.contains(slot))
         .limit(count - owners.size())
@@ -50,10 +51,11 @@ final class OwnerSelector {
     return owners;
   }
 
-  private void addOwners(int count, IntPredicate isHostAllowed) {
+  private void addOwners(int count, IntPredicate isDrained, IntPredicate isHostAllowed) {
     for (int slot = 0; slot < hostsBySlot.size() && owners.size() < count; slot++) {
       int host = hostsBySlot.get(slot);
       if (freeCountsByHost.getOrDefault(host, 0) > 0
+          && !isDrained.test(slot)
           && isHostAllowed.test(host)
           && owners.add(slot)) {
         freeCountsByHost.merge(host, -1, Integer::sum);

@@ -21,7 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -38,7 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 @EnabledOnOs(OS.LINUX)
 class WholeChainCommandsIT {
-  private static final int HOST_COUNT = 3;
   private static final int PORT_COUNT = 63;
   private static final int LOAD_RATE = 150;
   private static final Pattern SERVED_COUNT = Pattern.compile("(?m)^gateway-0 .* (\\d+) +\\d+$");
@@ -49,12 +50,17 @@ class WholeChainCommandsIT {
   private final int basePort = ports.acquirePorts(PORT_COUNT);
 
   @TempDir private Path root;
+  private int hostCount = 3;
 
   WholeChainCommandsIT() throws IOException {}
 
   @AfterEach
   void stopProcesses() throws IOException {
     processes.forEach(MarisolProcess::close);
+    closeListeners();
+  }
+
+  private void closeListeners() throws IOException {
     for (ServerSocket listener : listeners) {
       listener.close();
     }
@@ -80,7 +86,7 @@ class WholeChainCommandsIT {
     int port = URI.create(readClusterFile(getHost(0)).gateways().get(0)).getPort();
 
     new Socket(getAddress(0), port).close();
-    assertThatThrownBy(() -> new Socket(getAddress(HOST_COUNT), port).close())
+    assertThatThrownBy(() -> new Socket(getAddress(hostCount), port).close())
         .isInstanceOf(ConnectException.class);
   }
 
@@ -104,11 +110,14 @@ class WholeChainCommandsIT {
 
     // Three hosts, and three ports for each of seven nodes and of three rebuilt replicas.
     for (int port = basePort + 33; port < basePort + PORT_COUNT; port++) {
-      for (int host = 1; host < HOST_COUNT; host++) {
+      for (int host = 1; host < hostCount; host++) {
         listeners.add(new ServerSocket(port, 1, getAddress(host)));
       }
     }
     assertThat(chain.runCommand(3, "scale", "cache", "4")).containsPattern("cache-\\d died");
+
+    closeListeners();
+    assertThat(chain.runCommand(0, "scale", "booking", "2")).contains("has booking-1, booking-2");
   }
 
   /** The tier is idle, so a host that acted alone would keep only its own node. */
@@ -199,16 +208,23 @@ class WholeChainCommandsIT {
     assertThat(readClusterFile(chain).gateways()).hasSize(2);
   }
 
-  /** Each host has a replica, and must know the faults of all three in case one moves to it. */
+  /** With four hosts, store-0-0 is on host 3, and only host 2 has no replica. */
   @Test
-  void faultOfAReplicaReachesEveryHost() throws Exception {
+  void faultOfAReplicaFollowsItsMoveAndEndsWithItsHost() throws Exception {
+    hostCount = 4;
     startHosts(1);
-    getHost(0).injectFault(0, "slowdown store-0-0 --factor 2 --duration 10m");
+    LiveChain chain = getHost(0);
+    chain.injectFault(0, "error store-0-0 --share 1 --duration 10m");
 
-    processes.get(0).close();
+    chain.runCommand(0, "retire", "host-3");
+    chain.waitForStatus("host 3 is retired, and has 0 replicas left");
+    processes.get(3).close();
+    chain.waitForStatus("host 3 \\S+ does not reply");
+    assertThat(chain.getStatus()).contains("active faults: error");
 
-    getHost(1).waitForStatus("host 0 \\S+ does not reply");
-    assertThat(getHost(1).getStatus()).contains("active faults: slowdown");
+    processes.get(2).close();
+    chain.waitForStatus("host 2 \\S+ does not reply");
+    assertThat(chain.getStatus()).contains("active faults: none");
   }
 
   private static String readHeadline(LiveChain host) throws IOException {
@@ -245,7 +261,7 @@ class WholeChainCommandsIT {
   }
 
   private void startHosts(int bookingNodeCount, String... options) throws Exception {
-    for (int host = 0; host < HOST_COUNT; host++) {
+    for (int host = 0; host < hostCount; host++) {
       startHost(host, bookingNodeCount, options);
     }
     for (MarisolProcess process : processes) {
@@ -260,7 +276,9 @@ class WholeChainCommandsIT {
         bookingNodeCount,
         ArrayUtils.addAll(
             options,
-            "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+            IntStream.rangeClosed(1, hostCount)
+                .mapToObj(number -> "127.0.0." + number)
+                .collect(Collectors.joining(",", "--hosts=", "")),
             "--host-index=" + host,
             "--base-port=" + basePort));
   }
