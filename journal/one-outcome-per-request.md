@@ -73,7 +73,8 @@ A model tester who read these changes found three regressions, and another an ol
 | Found on 0.5.0: a shed dropped the cookie of a session whose id a login had rotated, and 142 of 142 carts were lost | Filters outside the `CompletionFilter` may still add headers | 0 of 157 |
 
 The first two still lose more than 0.5.0, probably at the onset: requests that start before the gate has proved its limit cannot expire in its queue any more.
-Their tests are in `GatedDataSourceTest` and `HiddenShedTest`, and failed before, except that nothing but the tester's script shows the rule for best-effort work.
+Refusing by the predicted wait also while the limit is unproven gave the first 275 in three runs, but in a simulation it shed 34 and 82 requests of a service that was merely slower. It was not kept.
+`UnsheddableRouteTest.normalSurgeCostsACriticalRouteNothing` is expected to fail. The other tests are in that class, `GatedDataSourceTest` and `HiddenShedTest`, and failed without their fixes.
 
 A cache miss that is refused after any query, such as a session's lookup, is now a 504 and not a 429. The tasks of an answered request wait with the highest ordinary priority.
 

@@ -106,6 +106,12 @@ class HiddenShedTest {
       return new DriverManagerDataSource("jdbc:h2:mem:");
     }
 
+    /** A permit that is taken for abandoned work is not released during any test. */
+    @Bean
+    WorkerGate httpWorkerGate() {
+      return WorkerGate.builder().abandonedWorkTimeout(Duration.ofHours(1)).build();
+    }
+
     @Override
     public void addFormatters(FormatterRegistry registry) {
       registry.addConverter(String.class, Train.class, Application::loadTrain);

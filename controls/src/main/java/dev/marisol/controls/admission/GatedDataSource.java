@@ -20,7 +20,7 @@ public final class GatedDataSource implements DataSource {
       RequestContext.DEFAULT.withPriority(Priority.CRITICAL);
 
   /** A first connection that cannot be shed must still not delay critical requests. */
-  private static final RequestContext UNSHEDDABLE_FIRST_CONTEXT =
+  static final RequestContext UNSHEDDABLE_FIRST_CONTEXT =
       RequestContext.DEFAULT.withPriority(Priority.ofRank(1));
 
   private final DataSource pool;

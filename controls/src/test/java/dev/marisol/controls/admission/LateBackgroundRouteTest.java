@@ -8,6 +8,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Counts;
 import java.time.Duration;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,7 +21,7 @@ class LateBackgroundRouteTest {
   private final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
 
   /** When each connection becomes free. */
-  private final long[] freeNanos = new long[8];
+  private final long[] freeNanos = LongStream.generate(clock::nanoTime).limit(8).toArray();
 
   private int queryCount;
 
