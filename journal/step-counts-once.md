@@ -25,6 +25,7 @@ A retry used to repeat the hop that had failed. A rider who had been sent to an 
 
 **I first made an exception** for a write that had been redirected to a GET, taking that for its result. A model tester redirected an order without a session to `/auth/start`, and from there to the login page.
 After the login only `/auth/start` was sent again, and 375 of 1,372 answered orders were never placed. Trusting only a 303 would leave the same gap, since frameworks use it for both. The exception is gone. A write whose result page fails is repeated, as after a timeout.
+One order in a run was still lost: another journey of its client had logged in between two hops, so `/auth/start` led to the home page. A chain of redirects now keeps the login with which it began.
 
 ## A token that is rejected without a 401
 

@@ -277,6 +277,7 @@ public final class ProcessRunner implements ChainRunner {
                   scenario,
                   context,
                   group,
+                  proxy,
                   new ServiceUnderTest.Generators(
                       () -> startServiceLoad(proxy, load), load::sumFailureCounts),
                   directory,
@@ -289,7 +290,7 @@ public final class ProcessRunner implements ChainRunner {
       }
     }
 
-    /** The proxy starts after the service's reset and probe, which go to the service's own URLs. */
+    /** The proxy starts after the service's reset and probe. */
     private CompletableFuture<Void> startServiceLoad(RunProxy proxy, ProcessLoad load) {
       return Futures.call(onDone -> group.runBlocking(() -> proxy.start(listener), onDone))
           .thenCompose(

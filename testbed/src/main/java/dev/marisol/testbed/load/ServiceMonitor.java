@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * Creates one event loop's clients of a user's service, and observes all of their attempts, those
@@ -35,6 +37,7 @@ public final class ServiceMonitor implements Closeable {
   /** The file with all those ids, which is written just before {@code service.verify} runs. */
   public static final String MERGED_ID_FILE_NAME = "answered-ids.txt";
 
+  private final Function<URI, Caller> clientFactory;
   private final List<Caller> clients;
   private final Writer answeredIds;
   private final Map<String, Long> failureCountsByLabel = new HashMap<>();
@@ -48,12 +51,9 @@ public final class ServiceMonitor implements Closeable {
             .anyMatch(kind -> kind.expected().body().hasChecks() || !kind.extractions().isEmpty());
     int maxBodyBytes = checksBodies ? ExpectedResponse.MAX_BODY_BYTES : 0;
     Scenario.Rider.Protocol protocol = scenario.rider().protocol();
-    clients =
-        service.urls().stream()
-            .map(
-                url ->
-                    observeClient(ServiceClients.createClient(loop, url, protocol, maxBodyBytes)))
-            .toList();
+    clientFactory =
+        url -> observeClient(ServiceClients.createClient(loop, url, protocol, maxBodyBytes));
+    clients = service.urls().stream().map(clientFactory).toList();
     Path idFile = runDirectory.resolve(ID_FILE_GLOB.replace("*", loopName));
     OutputStream output =
         service.verify().isEmpty()
@@ -65,6 +65,11 @@ public final class ServiceMonitor implements Closeable {
   /** Returns the client of each URL, in their order. */
   public List<Caller> getClients() {
     return clients;
+  }
+
+  /** Returns a client of a proxy of the service. */
+  public Caller createClient(URI proxyUrl) {
+    return clientFactory.apply(proxyUrl);
   }
 
   private Caller observeClient(Caller client) {

@@ -97,8 +97,10 @@ public final class ServiceSession {
   /** Null between steps. */
   private @Nullable ServiceStep step;
 
-  /** The client's logins when the latest request was sent. */
-  private int loginCountAtRequest;
+  /** The number and the values of the client's login that this journey uses. */
+  private int adoptedLoginCount;
+
+  private Map<String, String> loginValues = Map.of();
 
   /** Creates the session of a client that has no other. */
   public ServiceSession(Context context) {
@@ -139,14 +141,23 @@ public final class ServiceSession {
     return client.loginCount > 0;
   }
 
-  /** Returns whether a journey of this client has logged in since the latest request was sent. */
+  /** Returns whether a journey of this client has logged in since {@link #adoptLogin}. */
   boolean hasNewerLogin() {
-    return client.loginCount != loginCountAtRequest;
+    return client.loginCount != adoptedLoginCount;
+  }
+
+  /** Takes over the values and cookies of the client's latest login. */
+  void adoptLogin() {
+    if (hasNewerLogin()) {
+      adoptedLoginCount = client.loginCount;
+      loginValues = client.loginValues;
+      cookies.copyCookies(client.loginCookies);
+    }
   }
 
   /** Returns the values of the placeholders other than {@code {key}} and {@code {id}}. */
   Map<String, String> collectValues(long clientId) {
-    Map<String, String> allValues = new HashMap<>(client.loginValues);
+    Map<String, String> allValues = new HashMap<>(loginValues);
     allValues.putAll(values);
     allValues.put(Placeholders.CLIENT_ID, Long.toString(clientId));
     allValues.put(Placeholders.CLIENT_INDEX, Long.toString(Population.getClientIndex(clientId)));
@@ -158,10 +169,6 @@ public final class ServiceSession {
    * is about to be sent. A header of the scenario replaces {@code Client-Id}.
    */
   void addHeaders(Map<String, String> headers, String target, long clientId) {
-    if (hasNewerLogin()) {
-      loginCountAtRequest = client.loginCount;
-      cookies.copyCookies(client.loginCookies);
-    }
     headers.putIfAbsent(CLIENT_ID_HEADER, Long.toString(clientId));
     String cookieHeader = cookies.formatHeader(target, context.nanoClock().getAsLong());
     if (!cookieHeader.isEmpty()) {

@@ -130,6 +130,10 @@ public final class ServiceStep implements Message {
   /** Returns the next HTTP request of the attempt. */
   ServiceRequest createRequest(long clientId, @Nullable String ticket) {
     Exchange exchange = getExchange();
+    if (exchange.redirectCount() == 0) {
+      // With a newer login, the redirects of a rejected write could lead to a page that passes.
+      session.adoptLogin();
+    }
     Map<String, String> values = session.collectValues(clientId);
     ServiceRequest original = exchange.template().createRequest(keyRank, exchange.id(), values);
     String redirectTarget = exchange.redirectTarget();

@@ -23,8 +23,10 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +46,7 @@ public final class RunProxy implements AutoCloseable {
 
   private final Scenario scenario;
   private final ControlSet controls;
+  private final List<ProxyServer> probeServers = new ArrayList<>();
   private @Nullable ProxyServer server;
   private boolean isClosed;
 
@@ -55,17 +58,50 @@ public final class RunProxy implements AutoCloseable {
   /** Refuses a run whose service one proxy cannot serve. */
   public static void checkRun(Scenario scenario, ControlSet controls) {
     if (ServiceSpec.usesProxy(controls)) {
-      // No check depends on the addresses, so none is looked up.
       var unused =
-          createSettings(
-              scenario, controls, name -> new InetAddress[] {InetAddress.getLoopbackAddress()});
+          createSettings(scenario, controls, /* upstreams= */ List.of(), /* eventLoopCount= */ 1);
     }
+  }
+
+  /**
+   * Starts a proxy in front of each single URL, if the run has a proxy. The run's own would hide a
+   * dead URL from the probe. They end when that starts. Blocks.
+   */
+  synchronized void startProbeProxies() throws IOException, InterruptedException {
+    if (ServiceSpec.usesProxy(controls) && !isClosed) {
+      for (URI url : Objects.requireNonNull(scenario.service()).urls()) {
+        probeServers.add(
+            ProxyServer.start(
+                createSettings(
+                    scenario,
+                    controls,
+                    ServiceUpstreams.listUpstreams(List.of(url), InetAddress::getAllByName),
+                    /* eventLoopCount= */ 1)));
+      }
+    }
+  }
+
+  /** Returns the URLs of those proxies in the order of the service's; none in a direct run. */
+  synchronized List<URI> listProbeUrls() {
+    return probeServers.stream().map(this::formatUrl).map(URI::create).toList();
+  }
+
+  private String formatUrl(ProxyServer proxy) {
+    return "http://"
+        + NetUtil.toSocketAddressString(proxy.getAddress())
+        + getPathPrefix(Objects.requireNonNull(scenario.service()));
+  }
+
+  private void closeProbeProxies() {
+    probeServers.forEach(ProxyServer::close);
+    probeServers.clear();
   }
 
   /** Starts the proxy if the run has one. Blocks for the lookups of the service's names. */
   public synchronized void start(ProgressListener listener)
       throws IOException, InterruptedException {
     if (ServiceSpec.usesProxy(controls) && !isClosed) {
+      closeProbeProxies();
       ProxySettings settings = createSettings(scenario, controls, InetAddress::getAllByName);
       listener.onPhase("starting marisol proxy " + formatOptions(settings));
       server = ProxyServer.start(settings);
@@ -76,18 +112,13 @@ public final class RunProxy implements AutoCloseable {
    * Returns the scenario for the load generators, whose URL is the proxy's once that has started.
    */
   public synchronized Scenario getLoadScenario() {
-    return server == null
-        ? scenario
-        : replaceUrls(
-            scenario,
-            "http://"
-                + NetUtil.toSocketAddressString(server.getAddress())
-                + getPathPrefix(Objects.requireNonNull(scenario.service())));
+    return server == null ? scenario : replaceUrls(scenario, formatUrl(server));
   }
 
   @Override
   public synchronized void close() {
     isClosed = true;
+    closeProbeProxies();
     if (server != null) {
       server.close();
     }
@@ -111,6 +142,15 @@ public final class RunProxy implements AutoCloseable {
 
   static ProxySettings createSettings(
       Scenario scenario, ControlSet controls, UpstreamAddress.Resolver resolver) {
+    return createSettings(
+        scenario,
+        controls,
+        ServiceUpstreams.listUpstreams(Objects.requireNonNull(scenario.service()).urls(), resolver),
+        ProxySettings.getDefaultEventLoopCount());
+  }
+
+  private static ProxySettings createSettings(
+      Scenario scenario, ControlSet controls, List<UpstreamAddress> upstreams, int eventLoopCount) {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     String prefix = getPathPrefix(service);
     long hostCount =
@@ -127,7 +167,7 @@ public final class RunProxy implements AutoCloseable {
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         /* tls= */ null,
         new ProxySettings.Upstreams(
-            ServiceUpstreams.listUpstreams(service.urls(), resolver),
+            upstreams,
             scenario.rider().protocol() == Scenario.Rider.Protocol.H2C,
             /* caFile= */ null,
             /* verifiesCertificates= */ true,
@@ -145,7 +185,7 @@ public final class RunProxy implements AutoCloseable {
         Mode.ENFORCE,
         ProxySettings.ForwardingHeaders.PASS_THROUGH,
         /* metricsAddress= */ null,
-        ProxySettings.getDefaultEventLoopCount());
+        eventLoopCount);
   }
 
   /** All riders have one address, so only their {@code Client-Id} tells them apart. */

@@ -15,6 +15,7 @@ import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -50,6 +52,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   private final ServiceSpec service;
   private final RunContext context;
   private final ProcessGroup group;
+  private final RunProxy proxy;
   private final Generators generators;
   private final Path runDirectory;
   private final boolean followsAnotherRun;
@@ -68,6 +71,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
       Scenario scenario,
       RunContext context,
       ProcessGroup group,
+      RunProxy proxy,
       Generators generators,
       Path runDirectory,
       boolean followsAnotherRun)
@@ -75,6 +79,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     this.scenario = scenario;
     this.context = context;
     this.group = group;
+    this.proxy = proxy;
     this.generators = generators;
     this.runDirectory = runDirectory;
     this.followsAnotherRun = followsAnotherRun;
@@ -98,11 +103,11 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
             ? new Step(
                 "waiting until the service is healthy",
                 probeTimeout,
-                () -> createProbe().waitUntilHealthy())
+                () -> probeService(ServiceProbe::waitUntilHealthy))
             : new Step(
                 "checking that the service answers",
                 probeTimeout,
-                () -> createProbe().checkAnswers()));
+                () -> probeService(ServiceProbe::checkAnswers)));
     steps.add(new Step("starting the load generators", timeout, generators.start()));
     steps.add(
         new Step(
@@ -117,8 +122,19 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
     return steps;
   }
 
+  private CompletableFuture<Void> probeService(
+      Function<ServiceProbe, CompletableFuture<Void>> check) {
+    return runBlocking(proxy::startProbeProxies).thenCompose(started -> check.apply(createProbe()));
+  }
+
   private ServiceProbe createProbe() {
-    return new ServiceProbe(group.getLoop(), scenario, probeMonitor.getClients());
+    List<URI> proxyUrls = proxy.listProbeUrls();
+    return new ServiceProbe(
+        group.getLoop(),
+        scenario,
+        proxyUrls.isEmpty()
+            ? probeMonitor.getClients()
+            : proxyUrls.stream().map(probeMonitor::createClient).toList());
   }
 
   private Step createCommandStep(String description, Supplier<CompletableFuture<?>> operation) {

@@ -250,6 +250,24 @@ class ServiceSessionTest {
   }
 
   @Test
+  void keepsItsLoginThroughRedirectsWhileAnotherJourneyRenewsIt() throws IOException {
+    holdSeat("h1");
+    answerLogin("expired");
+    sendRequest(PAY);
+    sendResponse(302, "", "location: /auth/start");
+    ServiceStep redirected = openStep;
+
+    openSession(CLIENT_ID);
+    holdSeat("h2");
+    sendRequest(PAY);
+    sendResponse(401, "");
+    answerLogin("renewed");
+
+    assertThat(redirected.createRequest(CLIENT_ID, null).headers())
+        .containsEntry("authorization", "Bearer expired");
+  }
+
+  @Test
   void matchesCookiesWithThePathThatIsSent() {
     loadScenario(
         DOCUMENT.withAssignment("service.requests.0.path='/users/{client_index};v=1/cart'"));

@@ -285,7 +285,7 @@ class OwnServiceIT {
         .isLessThan(people.get("journey_count").asLong() / 2);
     assertThat(Files.readAllLines(directory.resolve("ids")))
         .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
-    assertThat(directReceiptCount).as("only the probe's receipt bypasses the proxy").hasValue(1);
+    assertThat(directReceiptCount).hasValue(0);
     assertNoSecretIsWritten();
   }
 
@@ -431,7 +431,7 @@ class OwnServiceIT {
           "--set=service.url=[http://127.0.0.1:%d/api, %s]"
               .formatted(server.getAddress().getPort(), deadUrl));
 
-      assertExit(3, "the service at " + deadUrl + " is down");
+      assertExit(3, "the service at " + deadUrl + " is unhealthy");
     }
     assertThat(directory.resolve("started")).doesNotExist();
   }

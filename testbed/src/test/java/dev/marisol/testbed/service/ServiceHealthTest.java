@@ -253,6 +253,7 @@ class ServiceHealthTest {
                 scenario,
                 createContext(seconds -> LoadCounts.NONE),
                 group,
+                new RunProxy(scenario, ServiceSpec.CONTROLS),
                 generators,
                 directory,
                 false)) {
