@@ -24,7 +24,8 @@ The engine's `RESEND` and `FAIL` are gone, and the checker needs no rule for hop
 A retry used to repeat the hop that had failed. A rider who had been sent to an apology page then never returned to the real one. It now starts the step again, with the same `{id}`.
 
 **I first made an exception** for a write that had been redirected to a GET, taking that for its result. A model tester redirected an order without a session to `/auth/start`, and from there to the login page.
-After the login only `/auth/start` was sent again, and 375 of 1,372 answered orders were never placed. Trusting only a 303 would leave the same gap, since frameworks use it for both. The exception is gone. A write whose result page fails is repeated, as after a timeout.
+After the login only `/auth/start` was sent again, and 375 of 1,372 answered orders were never placed.
+Removing the exception was wrong too: while a receipt page failed for 3 s, 100 placed orders were posted 800 more times. So a 303 is trusted until a rejection follows it. A 302 is not, since it also leads to apology pages; the write is then repeated, as after a timeout.
 One order in a run was still lost: another journey of its client had logged in between two hops, so `/auth/start` led to the home page. A chain of redirects now keeps the login with which it began.
 
 ## A token that is rejected without a 401
@@ -34,7 +35,7 @@ A redirect to the login page, or a GraphQL error, made a healthy service `collap
 - The login page is the path of `service.login` by default. Where it is another path or a single sign-on host, nothing in a response tells it from a receipt, so the new key `service.login_page` names it.
   An earlier guess from the record alone was reverted; see `service-journeys.md`.
 - A model tester found two gaps in the first match, each a run that placed no order and passed. A page given as a URL missed a relative redirect behind the proxy, whose origin differs; a page of the service now matches under each of its origins.
-  A login such as `/signin?user=u7` needed its query in the redirect; the query now counts only where it selects the page.
+  A login such as `/signin?user=u7` needed its query in the redirect; the query now counts only where the path serves other pages: `/`, an index file, or another request's path. Without the first two, `/index.php?page=thanks` was taken for the login page.
 - GraphQL's specification has no code for this. The four that are recognized were written from memory of Apollo, Spring, Hot Chocolate and Hasura.
 
 ## A collapsed token store was `invalid`

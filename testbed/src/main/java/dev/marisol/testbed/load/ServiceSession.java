@@ -52,13 +52,12 @@ public final class ServiceSession {
     }
 
     /**
-     * A login's query is normally its input. If another request has the same path, as with {@code
+     * A login's query is normally its input. If its path serves other pages too, as with {@code
      * /index.php?page=login}, its parameters without a placeholder select the page.
      */
     private static String findLoginPageQuery(ServiceSpec service) {
       ServiceSpec.RequestSpec login = service.login();
-      if (login == null
-          || service.requests().stream().noneMatch(other -> hasSamePath(other, login))) {
+      if (login == null || !servesOtherPages(service, login)) {
         return "";
       }
       return Stream.of(StringUtils.split(StringUtils.substringAfter(login.path(), '?'), '&'))
@@ -66,11 +65,14 @@ public final class ServiceSession {
           .collect(Collectors.joining("&", "?", ""));
     }
 
-    private static boolean hasSamePath(
-        ServiceSpec.RequestSpec other, ServiceSpec.RequestSpec login) {
-      return !other.equals(login)
-          && StringUtils.substringBefore(other.path(), '?')
-              .equals(StringUtils.substringBefore(login.path(), '?'));
+    private static boolean servesOtherPages(ServiceSpec service, ServiceSpec.RequestSpec login) {
+      String path = StringUtils.substringBefore(login.path(), '?');
+      return path.matches("/|.*/index\\.\\w+")
+          || service.requests().stream()
+              .anyMatch(
+                  other ->
+                      !other.equals(login)
+                          && StringUtils.substringBefore(other.path(), '?').equals(path));
     }
 
     /** Returns the path of the service's URL, which precedes that of each request. */

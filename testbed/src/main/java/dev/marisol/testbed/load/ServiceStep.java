@@ -75,11 +75,15 @@ public final class ServiceStep implements Message {
   /** The responses of the latest attempt that led to a further HTTP request. */
   private final List<ServiceResponse> earlierResponses = new ArrayList<>(0);
 
-  /**
-   * The step's own request, at which every retry and resend begins. The target of a redirect may be
-   * an error or sign-in page, whose later success would not show that a write has taken effect.
-   */
+  /** The step's own request. */
   private final Exchange start;
+
+  /**
+   * Where a retry begins: at {@link #start}, since the target of a redirect may be an error page
+   * whose later success would not show that a write has taken effect. Only a 303 says that it is
+   * the write's result, and then the write is not repeated unless a rejection follows.
+   */
+  private Exchange retryStart;
 
   private Exchange current;
 
@@ -98,6 +102,7 @@ public final class ServiceStep implements Message {
     ServiceSession.Context context = session.getContext();
     loginTemplate = template.equals(context.login()) ? null : context.login();
     start = new Exchange(template, context.idSupplier().getAsLong());
+    retryStart = start;
     current = start;
     if (loginTemplate != null && !session.hasLogin() && template.usesValuesOf(loginTemplate)) {
       startLogin();
@@ -116,7 +121,7 @@ public final class ServiceStep implements Message {
 
   void startAttempt() {
     earlierResponses.clear();
-    current = start;
+    current = retryStart;
     if (login != null) {
       login = session.hasNewerLogin() ? null : new Exchange(login.template(), login.id());
     }
@@ -197,6 +202,7 @@ public final class ServiceStep implements Message {
       followRedirect(reply.response().statusCode(), details.redirect());
     } else if (details.needsLogin()) {
       rejectionCount++;
+      retryStart = start;
       current = start;
       if (!session.hasNewerLogin()) {
         hasRenewedLogin = true;
@@ -225,9 +231,15 @@ public final class ServiceStep implements Message {
   private void followRedirect(int statusCode, SessionRules.Redirect redirect) {
     if (login != null) {
       login = login.followRedirect(statusCode, redirect);
-    } else {
-      current = current.followRedirect(statusCode, redirect);
+      return;
     }
+    Exchange next = current.followRedirect(statusCode, redirect);
+    if (statusCode == HttpURLConnection.HTTP_SEE_OTHER
+        && next.isChangedToGet()
+        && !current.isChangedToGet()) {
+      retryStart = next;
+    }
+    current = next;
   }
 
   private void startLogin() {

@@ -253,7 +253,7 @@ final class ServiceProbe {
         return "";
       }
       return reply.response().defect() == ServiceResponse.Defect.UNAUTHENTICATED
-          ? " (if this redirect to the login page is an answer, list its status in expect.status)"
+          ? " (if this redirect to the login page is an answer, list its status in expect.status; if that is another page, set service.login_page)"
           : " (a redirect is followed 10 times, and only to service.url or service.redirect_origins)";
     }
 

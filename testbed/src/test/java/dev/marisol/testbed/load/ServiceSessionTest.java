@@ -194,10 +194,12 @@ class ServiceSessionTest {
     assertThat(sendRequest(PAY)).startsWith(expectedLogin ? "POST /api/sessions/3" : "GET ");
   }
 
-  /** The query identifies the page only where another request has the same path. */
+  /** The query identifies the page only where its path serves other pages too. */
   @ParameterizedTest
   @CsvSource({
     "/events, /sign-in?user=u{client_index}&remember=1, /api/sign-in?next=a, true",
+    "/events, /index.php?action=login, /api/index.php?page=thanks, false",
+    "/events, /?action=login, /api/?page=thanks, false",
     "/app?page=events, /app?page=login&user=u{client_index}, /api/app?next=a&page=login, true",
     "/app?page=events, /app?page=login&user=u{client_index}, /api/app?page=receipt, false"
   })
@@ -231,7 +233,7 @@ class ServiceSessionTest {
 
   /** The first redirect may be the write's result, or the first hop of its refusal. */
   @ParameterizedTest
-  @CsvSource({"302, 302", "303, 302", "303, 401", "302, 500", "303, 500", "307, 500"})
+  @CsvSource({"302, 302", "303, 302", "303, 401", "302, 500", "307, 500"})
   void repeatsTheWriteIfItsRedirectsEndWithoutAnAnswer(int firstStatus, int lastStatus)
       throws IOException {
     holdSeat("h1");
@@ -247,6 +249,23 @@ class ServiceSessionTest {
 
     assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
     assertThat(request.id()).isEqualTo(id);
+  }
+
+  @Test
+  void fetchesOnlyTheResultOfAWriteAgainUntilThatAsksForALogin() throws IOException {
+    holdSeat("h1");
+    answerLogin("t");
+    sendRequest(PAY);
+    sendResponse(303, "", "location: /receipt");
+    sendRequest(PAY);
+    sendResponse(503, "");
+    assertThat(sendRequest(PAY)).isEqualTo("GET /receipt");
+
+    sendResponse(401, "");
+    answerLogin("renewed");
+    sendRequest(PAY);
+    sendResponse(503, "");
+    assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
   }
 
   @Test
