@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Mode;
+import dev.marisol.testing.Seeds;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,9 +26,11 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.params.provider.Arguments;
 
 /** Starts proxies and upstreams on loopback, and closes them after each test. */
 final class ProxyFixture implements AfterEachCallback {
@@ -214,6 +217,13 @@ final class ProxyFixture implements AfterEachCallback {
             : ProxySettings.ForwardingHeaders.REPLACE,
         options.metricsAddress,
         options.eventLoopCount);
+  }
+
+  /** Returns the arguments of a random test: each hop with each seed. */
+  static Stream<Arguments> listHopsAndSeeds() {
+    return Seeds.streamSeeds(1)
+        .boxed()
+        .flatMap(seed -> Arrays.stream(Hop.values()).map(hop -> Arguments.of(hop, seed)));
   }
 
   static String getAddress(ProxyServer proxy) {

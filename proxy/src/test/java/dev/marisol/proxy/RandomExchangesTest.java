@@ -10,11 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Mode;
 import dev.marisol.proxy.ProxyFixture.Hop;
 import dev.marisol.proxy.RawConnection.Head;
-import dev.marisol.testing.Seeds;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -22,11 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -203,14 +199,8 @@ class RandomExchangesTest {
     return null;
   }
 
-  static Stream<Arguments> listCases() {
-    return Seeds.streamSeeds(1)
-        .boxed()
-        .flatMap(seed -> Arrays.stream(Hop.values()).map(hop -> Arguments.of(hop, seed)));
-  }
-
   @ParameterizedTest
-  @MethodSource("listCases")
+  @MethodSource("dev.marisol.proxy.ProxyFixture#listHopsAndSeeds")
   void tellsEachClientWhatTheUpstreamDid(Hop hop, long seed) throws Exception {
     List<ProxyServer> proxies =
         fixture.startProxies(

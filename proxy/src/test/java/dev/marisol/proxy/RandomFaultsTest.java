@@ -9,10 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Mode;
 import dev.marisol.proxy.ProxyFixture.Hop;
 import dev.marisol.proxy.RawConnection.Head;
-import dev.marisol.testing.Seeds;
 import java.io.EOFException;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -22,11 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -117,14 +113,8 @@ class RandomFaultsTest {
     }
   }
 
-  static Stream<Arguments> listCases() {
-    return Seeds.streamSeeds(1)
-        .boxed()
-        .flatMap(seed -> Arrays.stream(Hop.values()).map(hop -> Arguments.of(hop, seed)));
-  }
-
   @ParameterizedTest
-  @MethodSource("listCases")
+  @MethodSource("dev.marisol.proxy.ProxyFixture#listHopsAndSeeds")
   void givesEachClientItsOwnResponseRepeatsNoWriteAndLeaksNoPermit(Hop hop, long seed)
       throws Exception {
     List<ProxyServer> proxies =
