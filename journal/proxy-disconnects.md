@@ -50,3 +50,15 @@ A model tester's upstream sent 2 MB and a Close frame, and closed its output. A 
 once the kernel had the bytes, and the client's next frame caused a reset that discarded them. Each direction now ends by a half-close, and a socket closes when both have, or at the idle timeout.
 That fix had a regression, which another model tester found: a peer that only writes never got an error after the other had gone. Its socket is now closed once it has acknowledged the FIN, and so every byte.
 `ClosingTest` has the tests.
+
+## The cost of all these fixes of the proxy
+
+`ROUND_COUNT=2 benchmarks/proxy/run http1 http2`, on an idle 32-core EPYC virtual machine, in three alternating runs of each commit. The figures are µs of CPU per request, in six rounds.
+
+| | 0.5.0 | HAProxy beside it | 415a1596 | HAProxy beside it |
+|---|--:|--:|--:|--:|
+| HTTP/1.1 | 24.1-34.5 | 20.7-30.9 | 25.1-29.8 | 20.8-27.2 |
+| HTTP/2 | 11.8-15.2 | 7.2-10.4 | 10.4-15.1 | 6.6-11.4 |
+
+HAProxy varied as much as the difference, so no cost could be measured. On four cores of a busy machine, the ticket shop lost 3,868-4,498 requests to `table-lock`, against 3,797-4,457 with 0.5.0.
+To `surge` it lost 3,707-7,089 in five runs, against 2,646-5,821 in six. A sixth run, with the first version's short hold, was invalid for a stall of its generator, and stayed collapsed to its end. I did not find out why.

@@ -33,9 +33,16 @@ a leak of 18 KiB when `FrameJoiner` got a frame during its own removal from a cl
 
 | bug | cause | fix |
 |---|---|---|
-| A Node.js upstream still lost the last 50 kB of 20 in 20 acknowledged uploads | The proxy closed once the kernel had the last byte, and Node.js discards unread input at a FIN | The close is left to the server, for up to the idle timeout and 64 connections of each pool. The same holds for a pooled connection whose last body was large |
+| A Node.js upstream still lost the last 50 kB of 20 in 20 acknowledged uploads | The proxy closed once the kernel had the last byte, and Node.js discards unread input at a FIN | After an early response, the close is left to the server for 30 s |
 | curl 7.88 lost 153 of 200 sheds over cleartext HTTP/2 (a regression) | It discards a response whose reset arrives in the same read | The reset follows after 1 s, or at once if half of the connection's streams are open |
 | Behind nginx, an early response without a length hung (a regression) | For HTTP/1.0 the close ends the body, and it waited for an upload that nginx had stopped | A half-close ends that body, and the upload goes on |
 | SIGTERM cut an acknowledged upload | The drain counted only client connections | It waits for such uploads |
 
 My tests had missed the first, because their upstream read to the end of the body whatever followed it.
+
+A second model tester then broke that fix. I had kept every connection whose last body was large, for 5 minutes, since a response may be early without the proxy seeing that.
+One ordinary upload every 1.5 s thus hung a server with 8 threads from the ninth on. And a cap of 64 closed the oldest, which lost 217 of 300 bodies.
+Now only a response that is known to be early keeps its connection, and past the cap such connections return to the pool.
+
+**Still open.** If the body's last byte was sent before the response came, nothing shows whether the server has read it. Keeping all such connections is the hang above, so they are closed when idle, like any other.
+That loses the body only in a server that discards unread input at a FIN, and reads it over 0.75 s after its response. `UpstreamConnectionsTest` has the expected failure.

@@ -11,7 +11,7 @@
 | The streams of ten HTTP/2 clients did the same | Other clients' reads failed | A connection's further streams get no socket past three quarters of the descriptors |
 | No SNI for a name without a dot | 502 from `https://backend` | The name is set explicitly |
 | Cancellations could close a shared connection† | Servers take many resets for an attack. Forwarding disconnects at once made that likelier | Open streams plus resets stay within 200, which is Netty's limit. A connection retires after 100 resets |
-| One large head, or one stalled upload, could fail or block a shared connection† | nginx ends the connection for a field over 8 KiB, and Go's connection window equals one stream's | Large requests share connections only with each other, and no body goes to a connection without window |
+| One large head, or one stalled upload, could fail or block a shared connection† | nginx ends the connection for a field over 8 KiB, and Go's connection window equals one stream's | Large heads and large bodies each have their own connections (with one pool for both, a tester's cookie failed 40 uploads), and no body goes to a connection without window |
 
 | option | why not |
 |---|---|
@@ -21,7 +21,7 @@
 | A maximum age for connections | It needs a setting, and is still late |
 | Keeping whole bodies | Unbounded memory. A server grants no window to a stream that it refuses, so 2 MiB covers any length if its initial window is at most 1 MiB |
 
-**Cost.** An HTTP/2 upstream gets a connection for every 200 streams instead of 1,000, and a further one for large requests.
+**Cost.** An HTTP/2 upstream gets a connection for every 200 streams instead of 1,000, and further ones for large requests.
 
 **A regression of the first version.** While the only HTTP/2 upstream was paused, requests waited for a new connection. Those whose clients left were not counted as failures, so in 20 s
 3,564 timed out and 63 were shed, and 356 got 502 when the handshake timed out. Such a wait is now a failure like any other (285 to 397 timeouts), and goes on while the silent connection is open.

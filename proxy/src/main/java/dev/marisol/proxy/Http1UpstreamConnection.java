@@ -47,6 +47,9 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
   /** Whether the response has ended, and the connection stays open only to send the request. */
   private boolean isResponseComplete;
 
+  /** Whether the last response ended before its request's body did. */
+  private boolean mayHaveUnreadBody;
+
   private boolean isOutputClosed;
   private boolean isKeptAlive;
   private boolean isReturning;
@@ -122,6 +125,7 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     isHeadRequest = head.method().equals(HttpMethod.HEAD);
     isRequestComplete = isLast;
     writtenBodyBytes = 0;
+    mayHaveUnreadBody = false;
     if (Objects.requireNonNull(listener).getRequest().isWebSocket()) {
       HopHeaders.addWebSocketUpgrade(head);
     }
@@ -168,12 +172,17 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
             });
   }
 
-  /** The next request must not wait behind a large body that the server is still reading. */
+  /**
+   * The next request should not wait behind a large body that the server is still reading. That is
+   * accepted only when many connections linger already.
+   */
   private void endUpload() {
     if (!isResponseComplete) {
       abort();
-    } else if (isReusable() && !hasLargeBody()) {
+    } else if (isReusable()
+        && (writtenBodyBytes <= Limits.MAX_BUFFERED_BYTES || pool.hasManyLingeringConnections())) {
       isResponseComplete = false;
+      mayHaveUnreadBody = true;
       beginReturn();
       loop.eventLoop.execute(this::endReturn);
     } else {
@@ -185,13 +194,9 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     return isKeptAlive && isRequestComplete && !hasFailed && !isOutputClosed;
   }
 
-  private boolean hasLargeBody() {
-    return writtenBodyBytes > Limits.MAX_BUFFERED_BYTES;
-  }
-
   /** Gives up an idle connection, without cutting a body that the server may still be reading. */
   void retire() {
-    if (hasLargeBody()) {
+    if (mayHaveUnreadBody) {
       linger();
     } else {
       abort();
@@ -314,10 +319,13 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     if (isSending()) {
       isResponseComplete = true;
       setReading(true);
-    } else if (isReusable()) {
+      return;
+    }
+    if (!isRequestComplete) {
+      writeContent(LastHttpContent.EMPTY_LAST_CONTENT); // The stated length has been sent.
+    }
+    if (isReusable()) {
       beginReturn();
-    } else if (writtenBodyBytes > 0 && !isOutputClosed) {
-      linger();
     } else {
       abort();
     }

@@ -1,6 +1,7 @@
 package dev.marisol.proxy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
@@ -29,8 +30,11 @@ final class UpstreamPool {
   /** The limit of nginx for one header field. */
   private static final int MAX_SMALL_HEAD_BYTES = 8 << 10;
 
-  /** Some servers never close an idle connection, and each one holds a thread in others. */
+  /** Past this many lingering connections, further ones are used again instead. */
   private static final int MAX_LINGERING_COUNT = 64;
+
+  /** The time for a server to read a body that it has acknowledged, once all of it has arrived. */
+  private static final long LINGER_NANOS = SECONDS.toNanos(30);
 
   final Upstream upstream;
   private final ProxyLoop loop;
@@ -45,13 +49,15 @@ final class UpstreamPool {
   private int connectingCount;
 
   private final Http2Pool smallRequestPool;
-  private final Http2Pool largeRequestPool;
+  private final Http2Pool largeHeadPool;
+  private final Http2Pool largeBodyPool;
 
   UpstreamPool(ProxyLoop loop, Upstream upstream) {
     this.loop = loop;
     this.upstream = upstream;
     smallRequestPool = new Http2Pool(loop, upstream);
-    largeRequestPool = new Http2Pool(loop, upstream);
+    largeHeadPool = new Http2Pool(loop, upstream);
+    largeBodyPool = new Http2Pool(loop, upstream);
     loop.addMember(LoopMember.of(this::closeExpiredConnections));
   }
 
@@ -59,7 +65,7 @@ final class UpstreamPool {
   void openStream(UpstreamListener listener) {
     ClientRequest request = listener.getRequest();
     if (loop.controls.settings.upstreams().usesHttp2() && !request.isWebSocket()) {
-      (isLarge(request) ? largeRequestPool : smallRequestPool).openStream(listener);
+      selectHttp2Pool(request).openStream(listener);
       return;
     }
     while (!idleConnections.isEmpty() && !idleConnections.getFirst().hasCurrentAddress()) {
@@ -87,13 +93,17 @@ final class UpstreamPool {
 
   /**
    * Some servers end a whole HTTP/2 connection for a head that is too large. In others, one large
-   * body that the application does not read uses up the connection's window. So large requests
-   * share connections only with each other.
+   * body that the application does not read uses up the connection's window. So each of those two
+   * kinds has connections of its own.
    */
-  private static boolean isLarge(ClientRequest request) {
+  private Http2Pool selectHttp2Pool(ClientRequest request) {
     HttpRequest head = request.head();
-    return head.uri().length() + HeaderList.of(head).getEncodedLength() > MAX_SMALL_HEAD_BYTES
-        || (request.hasBody() && HttpUtil.getContentLength(head, 0L) > Limits.MAX_BUFFERED_BYTES);
+    if (head.uri().length() + HeaderList.of(head).getEncodedLength() > MAX_SMALL_HEAD_BYTES) {
+      return largeHeadPool;
+    }
+    return request.hasBody() && HttpUtil.getContentLength(head, 0L) > Limits.MAX_BUFFERED_BYTES
+        ? largeBodyPool
+        : smallRequestPool;
   }
 
   /** Closes a connection that carries no request, and returns whether there was one. */
@@ -101,7 +111,7 @@ final class UpstreamPool {
     if (!idleConnections.isEmpty()) {
       idleConnections.getLast().abort();
     } else if (!lingeringConnections.isEmpty()) {
-      getOldestLingering().abort();
+      lingeringConnections.iterator().next().abort();
     } else {
       return false;
     }
@@ -174,17 +184,14 @@ final class UpstreamPool {
 
   void addLingeringConnection(Http1UpstreamConnection connection) {
     lingeringConnections.add(connection);
-    if (lingeringConnections.size() > MAX_LINGERING_COUNT) {
-      getOldestLingering().abort();
-    }
+  }
+
+  boolean hasManyLingeringConnections() {
+    return lingeringConnections.size() >= MAX_LINGERING_COUNT;
   }
 
   void removeLingeringConnection(Http1UpstreamConnection connection) {
     lingeringConnections.remove(connection);
-  }
-
-  private Http1UpstreamConnection getOldestLingering() {
-    return lingeringConnections.iterator().next();
   }
 
   private void closeExpiredConnections(long nowNanos) {
@@ -192,11 +199,16 @@ final class UpstreamPool {
         && nowNanos - idleConnections.getLast().getIdleSinceNanos() >= Limits.UPSTREAM_IDLE_NANOS) {
       idleConnections.getLast().retire();
     }
-    while (!lingeringConnections.isEmpty()
-        && nowNanos - getOldestLingering().getIdleSinceNanos() >= loop.idleTimeoutNanos) {
-      getOldestLingering().abort();
+    if (!lingeringConnections.isEmpty()) {
+      for (Http1UpstreamConnection connection : List.copyOf(lingeringConnections)) {
+        if (nowNanos - connection.getIdleSinceNanos() >= LINGER_NANOS
+            && !connection.hasSentWithin(LINGER_NANOS)) {
+          connection.abort();
+        }
+      }
     }
     smallRequestPool.checkTimeouts(nowNanos);
-    largeRequestPool.checkTimeouts(nowNanos);
+    largeHeadPool.checkTimeouts(nowNanos);
+    largeBodyPool.checkTimeouts(nowNanos);
   }
 }

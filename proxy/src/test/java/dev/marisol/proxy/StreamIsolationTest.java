@@ -20,8 +20,6 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** No HTTP/2 stream may stall or fail the others of its connection. */
 class StreamIsolationTest {
@@ -123,18 +121,18 @@ class StreamIsolationTest {
     return null;
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"Cookie: #\n", "Content-Length: 1000000\n"})
-  void keepsLargeHeadsAndBodiesTogetherOnAnotherConnection(String header) throws IOException {
-    fixture.connect(proxy).writeLines(WRITE);
-    readFrame(Http2Frames.startServer(upstream.accept()), Http2FrameTypes.DATA);
+  @Test
+  void keepsLargeHeadsLargeBodiesAndOtherRequestsOnOneConnectionEach() throws IOException {
+    for (String header :
+        List.of("X: a", "Cookie: " + "x".repeat(9000), "Content-Length: 1000000")) {
+      String request = "POST / HTTP/1.1\nHost: a\n" + header + "\n\n";
+      fixture.connect(proxy).writeLines(request);
+      RawConnection server = Http2Frames.startServer(upstream.accept());
+      int firstId = readFrame(server, Http2FrameTypes.HEADERS).streamId();
 
-    String request = "POST / HTTP/1.1\nHost: a\n" + header.replace("#", "x".repeat(9000)) + "\n";
-    fixture.connect(proxy).writeLines(request);
-    RawConnection server = Http2Frames.startServer(upstream.accept());
-    int firstId = readFrame(server, Http2FrameTypes.HEADERS).streamId();
-    fixture.connect(proxy).writeLines(request);
-    assertThat(readFrame(server, Http2FrameTypes.HEADERS).streamId()).isGreaterThan(firstId);
+      fixture.connect(proxy).writeLines(request);
+      assertThat(readFrame(server, Http2FrameTypes.HEADERS).streamId()).isGreaterThan(firstId);
+    }
   }
 
   @Test

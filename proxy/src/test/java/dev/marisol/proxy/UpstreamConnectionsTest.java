@@ -25,6 +25,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the proxy gives up a connection to an upstream, and how many it opens. */
 class UpstreamConnectionsTest {
@@ -176,19 +177,77 @@ class UpstreamConnectionsTest {
     assertThat(client.readStatus()).isEqualTo(201);
   }
 
+  /** Answers an upload on a new connection, and returns the server's end of that. */
+  private static RawConnection runUpload(
+      RawConnection client, TestUpstream upstream, int length, boolean isResponseEarly)
+      throws IOException {
+    client.writeLines("POST / HTTP/1.1\nHost: shop\nContent-Length: " + length + "\n\n");
+    RawConnection server = upstream.accept();
+    server.readHead();
+    if (isResponseEarly) {
+      server.writeOk("");
+      client.readStatus();
+    }
+    client.writeText("x".repeat(length));
+    server.readText(length);
+    if (!isResponseEarly) {
+      server.writeOk("");
+      client.readStatus();
+    }
+    return server;
+  }
+
   @Test
-  void closesTheStaleConnectionThatAWriteDoesNotUse() throws Exception {
-    TestUpstream upstream = fixture.createUpstream();
-    RawConnection client =
-        fixture.connect(fixture.startProxy(options -> {}, upstream.getAddress())).writeGet("/");
-    RawConnection stale = upstream.accept();
-    stale.readHead();
-    stale.writeOk("");
-    client.readStatus();
+  void closesTheStaleConnectionThatAWriteSkipsUnlessItsResponseWasEarly() throws Exception {
+    List<TestUpstream> upstreams = List.of(fixture.createUpstream(), fixture.createUpstream());
+    List<RawConnection> clients = new ArrayList<>();
+    for (TestUpstream upstream : upstreams) {
+      clients.add(fixture.connect(fixture.startProxy(options -> {}, upstream.getAddress())));
+    }
+    RawConnection ordinary =
+        runUpload(clients.get(0), upstreams.get(0), 100_000, /* isResponseEarly= */ false);
+    RawConnection early =
+        runUpload(clients.get(1), upstreams.get(1), 10, /* isResponseEarly= */ true);
     Thread.sleep(1500);
 
-    client.writeLines("DELETE / HTTP/1.1\nHost: shop\n\n");
-    upstream.accept().readHead();
-    assertThat(stale.isInputClosed()).isTrue();
+    for (int index = 0; index < upstreams.size(); index++) {
+      clients.get(index).writeLines("DELETE / HTTP/1.1\nHost: shop\n\n");
+      upstreams.get(index).accept().readHead();
+    }
+    assertThat(ordinary.isInputClosed()).isTrue();
+    assertThat(early.isInputClosed()).isFalse();
+  }
+
+  @Test
+  void closesNoneOfManyConnectionsWhoseAcknowledgedBodiesMayBeUnread() throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    ProxyServer proxy = fixture.startProxy(options -> {}, upstream.getAddress());
+    List<RawConnection> servers = new ArrayList<>();
+    for (int index = 0; index < 65; index++) {
+      servers.add(runUpload(fixture.connect(proxy), upstream, 70_000, /* isResponseEarly= */ true));
+    }
+
+    for (RawConnection server : servers) {
+      assertThat(server.isInputClosed()).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A response that follows the body's last byte does not show whether it was read")
+  void keepsAConnectionWhoseBodyIsUnreadAlthoughItWasSentBeforeTheResponse() throws Exception {
+    TestUpstream upstream = fixture.createUpstream();
+    String write = "POST / HTTP/1.1\nHost: shop\nContent-Length: 4\n\nseat";
+    RawConnection client =
+        fixture.connect(fixture.startProxy(options -> {}, upstream.getAddress())).writeLines(write);
+    RawConnection server = upstream.accept();
+    RawConnection.Head request = server.readHead();
+    server.writeOk("");
+    client.readStatus();
+    Thread.sleep(1500);
+    client.writeLines(write);
+    upstream.accept();
+
+    server.readBody(request);
+    assertThat(server.isInputClosed()).isFalse();
   }
 }
