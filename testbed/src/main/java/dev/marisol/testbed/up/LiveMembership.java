@@ -93,14 +93,15 @@ final class LiveMembership {
   }
 
   /** Returns whether this host knows of a resize or an added host that another's lists lack. */
-  boolean isAheadOf(List<TierRanges> changes, List<String> addedEntries) {
-    return !addedEntries.containsAll(getHosts().listAddedEntries())
-        || changesByTier.values().stream()
+  ReportFilter.LaterMembership compareWith(List<TierRanges> changes, List<String> addedEntries) {
+    return new ReportFilter.LaterMembership(
+        changesByTier.values().stream()
             .anyMatch(
                 own ->
                     changes.stream()
                         .filter(other -> other.tier() == own.tier())
-                        .allMatch(own::isNewerThan));
+                        .allMatch(own::isNewerThan)),
+        !addedEntries.containsAll(getHosts().listAddedEntries()));
   }
 
   Optional<TierRanges> findChange(Tier tier) {

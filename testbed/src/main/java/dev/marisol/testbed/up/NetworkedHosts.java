@@ -124,6 +124,7 @@ final class NetworkedHosts implements OtherHosts {
   @Override
   public void acceptRequests() {
     acceptsRequests = true;
+    filter.recordServing();
   }
 
   @Override
@@ -495,7 +496,7 @@ final class NetworkedHosts implements OtherHosts {
                             reportsByHost.keySet(), listReplicaHosts()))),
             marks.getMarks(),
             repairs.getReport(),
-            membership.isAheadOf(report.tiers(), report.addedHosts()));
+            membership.compareWith(report.tiers(), report.addedHosts()));
     if (decision instanceof ReportFilter.Foreign foreign) {
       foreignHosts.addHost(report.host(), foreign, report.isServing());
       return false;

@@ -29,7 +29,8 @@ import java.util.stream.Collectors;
  *   <li>A restore under which a shard has already run may be that of a copy. It is taken only from
  *       a host that serves, or from most hosts.
  *   <li>A host that knows more than the chain has the directory of a copy, or of the time before a
- *       restore. It must start again with the chain's state.
+ *       restore. It must start again with the chain's state. So a serving chain takes no resize or
+ *       retirement from a host that starts.
  * </ul>
  */
 final class ReportFilter {
@@ -46,6 +47,9 @@ final class ReportFilter {
       Set<Integer> confirmedShards,
       RepairReport repairs,
       boolean isOfRunningChain) {}
+
+  /** What this host knows beyond a report. */
+  record LaterMembership(boolean hasResize, boolean hasAddedHost) {}
 
   /** What to do with a report. */
   sealed interface Decision {}
@@ -70,6 +74,9 @@ final class ReportFilter {
   /** The shards of which this host has no location that only a file vouches for. */
   private final Set<Integer> comparedShards = new TreeSet<>();
 
+  /** Whether this host serves, or has compared its resizes and retirements with one that does. */
+  private boolean hasJoined;
+
   /** {@code startMarks} are those in this host's directory. */
   ReportFilter(Topology topology, ChainMarks startMarks, LongSupplier nanoClock) {
     this.startMarks = startMarks;
@@ -92,6 +99,10 @@ final class ReportFilter {
     }
   }
 
+  void recordServing() {
+    hasJoined = true;
+  }
+
   Set<Integer> listConfirmedShards() {
     return comparedShards.stream().filter(this::hasRecentLeader).collect(Collectors.toSet());
   }
@@ -101,10 +112,9 @@ final class ReportFilter {
    *
    * @param marks this host's
    * @param repairs this host's
-   * @param hasLaterMembership whether this host knows of a resize or a host that the report lacks
    */
   Decision filterReport(
-      Claims report, ChainMarks marks, RepairReport repairs, boolean hasLaterMembership) {
+      Claims report, ChainMarks marks, RepairReport repairs, LaterMembership later) {
     Optional<Integer> foreignShard = marks.findContradiction(report.marks());
     if (foreignShard.isPresent()) {
       return new Foreign(foreignShard.get(), false);
@@ -129,11 +139,15 @@ final class ReportFilter {
                     && !comparedShards.contains(shard));
     ReplicaLocations own = repairs.locations();
     ReplicaLocations reported = report.repairs().locations();
+    boolean hasLaterChange = later.hasResize() || own.hasLaterRetirement(reported);
+    boolean joinsChain = !hasJoined && !isOutdated && report.isOfRunningChain();
+    hasJoined |= joinsChain;
     boolean hasOtherHistory =
         listShardsAhead(own, reported).stream().anyMatch(isDecidedByReport)
             || (!missedShards.isEmpty()
                 && !marks.equals(ChainMarks.NONE)
-                && (hasLaterMembership || own.hasLaterRetirement(reported)));
+                && (hasLaterChange || later.hasAddedHost()))
+            || (joinsChain && hasLaterChange);
     if (hasOtherHistory) {
       return new Superseded(
           repairs.replaceNodes(
@@ -150,6 +164,9 @@ final class ReportFilter {
             node ->
                 !confirmedShards.contains(topology.getShard(node))
                     || report.confirmedShards().contains(topology.getShard(node)));
+    if (hasJoined && !report.isOfRunningChain()) {
+      accepted = new ReplicaLocations(accepted.generationsByNode(), Map.of());
+    }
     listShardsAhead(accepted, own).stream()
         .filter(shard -> !report.confirmedShards().contains(shard))
         .forEach(comparedShards::remove);

@@ -44,7 +44,8 @@ record StartCheck(
     if (otherHosts.findHostConflict().isPresent()) {
       return CompletableFuture.completedFuture(otherHosts.findHostConflict());
     }
-    Optional<String> refusal = describeUnusedReplica().or(() -> describeReplacedShard(reports));
+    Optional<String> refusal =
+        describeUnusedReplica(reports).or(() -> describeReplacedShard(reports));
     if (refusal.isPresent()) {
       return CompletableFuture.completedFuture(refusal);
     }
@@ -61,11 +62,16 @@ record StartCheck(
 
   /**
    * Finds a directory that may hold bookings, and that no replica would read. That is safe only if
-   * a mark would stop a shard that lacks them.
+   * its shard has a leader, or if a mark would stop a shard that lacks them.
    */
-  private Optional<String> describeUnusedReplica() {
+  private Optional<String> describeUnusedReplica(List<Report> reports) {
     return data.listUnusedReplicas(topology, layout.listLocalNodes()).stream()
         .filter(node -> !marks.getMarks().shards().containsKey(topology.getShard(node)))
+        .filter(
+            node ->
+                reports.stream()
+                    .noneMatch(
+                        report -> report.confirmedShards().contains(topology.getShard(node))))
         .findFirst()
         .map(
             node ->

@@ -88,7 +88,9 @@ class RepairIT {
       startHosts(basePort, 0, 1, 2);
       assertThat(new BookingClient(chain.directory()).listMissingBookings(40)).isEmpty();
 
-      // The lost host returns with its old replica, and takes the last original one.
+      // The lost host returns with its old replica, and takes the last original one. Its restore
+      // voids the marks, so only the shard's leader shows that the old directory is not needed.
+      new LiveChain(root.resolve("3")).runCommand(0, "restore");
       startHosts(basePort, 3);
       MarisolProcess.waitUntil(
           "the retirement of its directory",

@@ -15,6 +15,7 @@ import dev.marisol.testbed.up.ReportFilter.Outdated;
 import dev.marisol.testbed.up.ReportFilter.Superseded;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -75,6 +76,24 @@ class ReportFilterTest {
   }
 
   @Test
+  void servingChainTakesNoResizeOrRetirementFromAHostThatStarts() {
+    RepairReport retired =
+        RepairReport.NONE.withLocations(new ReplicaLocations(Map.of(), Map.of(3, 1)));
+    Host serving = new Host(MARKS, RepairReport.NONE);
+    serving.filter.recordServing();
+    Host resized = new Host(MARKS, RepairReport.NONE);
+    resized.hasLaterResize = true;
+
+    serving.receiveReport(new Claims(MARKS, Set.of(), retired, false));
+
+    assertThat(serving.repairs).isEqualTo(RepairReport.NONE);
+    for (Host starting : List.of(resized, new Host(MARKS, retired))) {
+      assertThat(starting.receiveReport(serving.createClaims()))
+          .isEqualTo(new Superseded(RepairReport.NONE));
+    }
+  }
+
+  @Test
   void storedLocationCountsOnlyOnceTheShardHasHadNoLeaderForSeconds() {
     Host host = new Host(MARKS, RepairReport.NONE);
     host.filter.recordLeader(0, true);
@@ -126,6 +145,7 @@ class ReportFilterTest {
 
   private final class Host {
     final ChainMarks marks;
+    boolean hasLaterResize;
     ReportFilter filter;
     RepairReport repairs;
 
@@ -140,7 +160,9 @@ class ReportFilterTest {
     }
 
     Decision receiveReport(Claims report) {
-      Decision decision = filter.filterReport(report, marks, repairs, false);
+      Decision decision =
+          filter.filterReport(
+              report, marks, repairs, new ReportFilter.LaterMembership(hasLaterResize, false));
       if (decision instanceof Accepted accepted) {
         repairs =
             repairs.withLocations(repairs.locations().mergeWith(accepted.repairs().locations()));
