@@ -179,3 +179,22 @@ benchmarks/simulation-agreement report runs/agreement
 That is one run each on the same machine. 0.4.0, which charged no CPU, took 75 and 332 s beside it.
 
 `marisol sweep cache-restart` took about 2,400 CPU seconds on that machine. An incident of `marisol search` at 45,000 requests/s took about 40 s of one core, as the mean of 8.
+
+## The two errors, measured again
+
+These are single runs on four cores of a busy host.
+
+**The false pass.** Seed 9300058 no longer shows it: real processes now recover too, in 2 of 2 runs, and lose about 18,000 requests against a simulated 22,192. The likely reason is that waiting requests have become cheaper since.
+Twelve new incidents with a CPU limit (every fourth seed from 9500002) have the same verdict both ways. But none of them collapses, so they say little about the boundary, and the error is not shown to be gone. No input is left for a test.
+
+**The safe load that was too low.** The chain was rebuilt from its description: two gateways of 0.2 cores, and a booking tier that pauses for 4 s.
+
+| | cores of both gateways before the pause | 2,700/s | 4,000/s | 6,000/s | 9,000/s |
+|---|--:|---|---|---|---|
+| Real processes | 0.26 to 0.30 | | recovered | | recovered |
+| The shipped costs | 0.39 to 0.40 | recovered | collapsed | collapsed | collapsed |
+| Those divided by 1.6, with 0.46 for C2 | 0.24 to 0.28 | recovered | recovered | degraded | invalid by the margin |
+
+So an error of 1.5 times in the costs becomes a far larger one in the load. Most of a gateway's use does not grow with the rate, and the shipped costs leave almost nothing of its quota for a backlog at any rate.
+The lower costs match the healthy use, and still collapse too early. They were not shipped: they would close only part of this gap, and move every verdict near a CPU limit toward a pass, which is the worse error.
+`marisol calibrate` gives a user the costs of their own machine. `SafeLoadErrorTest` is expected to fail.

@@ -23,6 +23,16 @@ A journey that is unfinished when the tail ends is lost. The event log is at ver
 | End the tail of a collapse after one timeout, when every measured request is lost or answered | Built first. But late answers decide between `degraded` and `collapsed`, and a later attempt could still be answered because the load had stopped |
 | Count the tail's requests in the totals | The totals would differ between control sets, since the tail's length does |
 
-**Cost.** A collapse takes one `rider.timeout` longer, and a run with journeys about one journey.
+At first the tail followed the rate profile. A model tester's profile had a peak just after the measured period, which lost 1,764 journeys of a run with no lost request. A dip there could
+equally have ended a collapse. The tail now keeps the period's last rate.
+
+**Cost.** The tail's length in simulations, one run each:
+
+| run | measured period | tail |
+|---|--:|--:|
+| Without journeys, recovered (`store-cpu`, `gateway-cpu` and the two autoscalers) | 93 to 170 s | 15 to 25 ms |
+| The same, collapsed | 93 to 155 s | 4 s; 6 s for `gateway-cpu` |
+| `on-sale`, recovered; collapsed | 110 s | 7.9 s; 10.9 s |
+| `national-release` at a tenth of its rate, recovered | 96 s | 30 s |
 
 **Tests.** `LoadTailTest`, `RunSequenceTest.stopsTheLoadOnlyOnceTheMeasuredPeriodIsDecided`, and two cases of `PopulationTest`.

@@ -110,7 +110,7 @@ public final class JourneyCounts {
     return completions.sumAll() - soldOutCount;
   }
 
-  long getSoldOutCount() {
+  public long getSoldOutCount() {
     return soldOutCount;
   }
 

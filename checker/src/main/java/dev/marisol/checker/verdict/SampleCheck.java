@@ -79,7 +79,12 @@ final class SampleCheck {
                                         index + 1, population.steps().get(index).name(), name),
                                 traffic.getSteps().get(index)))
                     .flatMap(Optional::stream)
-                    .findFirst());
+                    .findFirst()
+                    .map(
+                        problem ->
+                            traffic.getJourneys().getSoldOutCount() > 0
+                                ? problem + ", or the stock, since journeys ended as sold out"
+                                : problem));
   }
 
   /** A workload may have no bookings or no reads, other than those of a release. */

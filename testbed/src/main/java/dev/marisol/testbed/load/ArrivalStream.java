@@ -30,6 +30,7 @@ final class ArrivalStream {
 
   private List<ArrivalSource> sources = List.of();
   private OfferedLoad.Level level;
+  private long lastLevelNanos = Long.MAX_VALUE;
   private int nextIndex;
   private long firstBlockId;
   private long blockIdCount;
@@ -50,6 +51,11 @@ final class ArrivalStream {
     sliceStartNanos = Math.floorDiv(startNanos, SLICE_NANOS) * SLICE_NANOS;
     level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
     replaceSources();
+  }
+
+  /** Keeps the load from {@code timeNanos} on at the level that it has then. */
+  void holdLevelFrom(long timeNanos) {
+    lastLevelNanos = timeNanos;
   }
 
   /** Returns the time before which the stream has no further arrival. */
@@ -87,7 +93,7 @@ final class ArrivalStream {
   private void advanceSlice() {
     sliceStartNanos += SLICE_NANOS;
     OfferedLoad.Mix previousMix = level.mix();
-    level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
+    level = load.getLevel(Math.min(sliceStartNanos, lastLevelNanos) + SLICE_NANOS / 2);
     if (!level.mix().equals(previousMix)) {
       replaceSources();
     }

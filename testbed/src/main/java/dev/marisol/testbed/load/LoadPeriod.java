@@ -44,6 +44,7 @@ final class LoadPeriod {
   /** By population. A scenario without populations has one, and does not use the engine. */
   private final RiderClient[] clients;
 
+  private final List<ArrivalStream> streams;
   private final JourneyEngine engine;
   private final ReadBackPhase readBack;
   private final List<OpenLoopSender> senders = new ArrayList<>();
@@ -71,7 +72,8 @@ final class LoadPeriod {
         new JourneyEngine(
             context.loop(), arrivals, script, this::sendRequest, history, originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
-    for (ArrivalStream stream : arrivals.streams()) {
+    streams = arrivals.streams();
+    for (ArrivalStream stream : streams) {
       int population = senders.size();
       senders.add(
           new OpenLoopSender(
@@ -96,11 +98,15 @@ final class LoadPeriod {
     }
   }
 
-  /** Ends the measured period at {@code endNanos} on the loop's clock. The arrivals go on. */
+  /**
+   * Ends the measured period at {@code endNanos} on the loop's clock. The arrivals go on at the
+   * rate of that time, since a later peak or dip of the profile would decide its last requests.
+   */
   void endMeasurementAt(long endNanos) {
     measuredDurationNanos = endNanos - originNanos;
     Arrays.stream(clients).forEach(client -> client.endMeasurementAfter(measuredDurationNanos));
     engine.endMeasurementAfter(measuredDurationNanos);
+    streams.forEach(stream -> stream.holdLevelFrom(measuredDurationNanos));
   }
 
   /** Returns whether every request and journey of the measured period has been sent and ended. */

@@ -39,6 +39,7 @@ final class MeasuredPeriod {
 
   private final RunContext context;
   private final SystemUnderTest system;
+  private final ProgressListener listener;
   private final long originNanos;
   private final ProgressReporter progress;
   private final RelapseMonitor relapses;
@@ -54,6 +55,7 @@ final class MeasuredPeriod {
     this.context = context;
     this.system = system;
     this.controls = controls;
+    this.listener = listener;
 
     originNanos =
         context
@@ -117,6 +119,15 @@ final class MeasuredPeriod {
    * and journey of the measured period. Completes when no request of this host is open.
    */
   private CompletableFuture<Void> finishLoad(long endNanos) {
+    if (scenario.getMaxLoadTail().compareTo(Scenario.FINAL_PERIOD) > 0) {
+      context
+          .loop()
+          .schedule(
+              Math.max(0, endNanos - context.loop().nanoTime()),
+              () ->
+                  listener.onPhase(
+                      "keeping up the load until the last measured requests and journeys end"));
+    }
     return Futures.call(onDecided -> context.load().endMeasurementAt(endNanos, onDecided))
         // A host without generators has decided at once.
         .thenCompose(decided -> Futures.sleep(context.loop(), endNanos - context.loop().nanoTime()))

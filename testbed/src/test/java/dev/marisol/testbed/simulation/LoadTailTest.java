@@ -98,6 +98,25 @@ class LoadTailTest {
   }
 
   @Test
+  void tailKeepsTheLastRateOfTheMeasuredPeriod() throws Exception {
+    RunResult result =
+        simulate(
+            """
+            workload:
+              rate_profile: [{at: 0s, rate: 100}, {at: 18s, rate: 100}, {at: 19s, rate: 2000}, {at: 40s, rate: 2000}, {at: 41s, rate: 100}]
+            store: {capacity: 200}
+            trigger: {at: 3s, duration: 1s}
+            recovery_window: 2s
+            populations: [{name: people, share: 1, journey: buy}]
+            journeys: {buy: [{request: availability, think_time: 14s}, {request: booking}]}
+            """,
+            "off");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.countLostJourneys()).isZero();
+  }
+
+  @Test
   void needsASampleOfAStepThatNoJourneyReaches() throws Exception {
     RunResult result =
         simulate(
