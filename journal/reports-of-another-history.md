@@ -67,4 +67,9 @@ And a repaired host that returned after its own `restore` was refused for its un
 
 A leader compares a few hashes five times a second. A returning host with another history starts twice.
 
+## Checks
+
+`RandomOperationsIT` passed six seeds of five or six steps on four hosts: moves, lost hosts, copies that run by themselves, wrong directories and restores. It has no resizes, and it missed the restored copy above.
+Directories with 9,000 bookings that each of the five releases wrote before a SIGKILL, with one and with three replicas, opened with every booking. So did the backups of 0.5.0, the first release that has them.
+
 **Tests.** `OtherHistoriesIT`, `RandomOperationsIT`, `ReportFilterTest`, `KnownMarksTest`, `ChainMarksTest`, `MarkGuardTest`, `RepairCoordinatorTest`.

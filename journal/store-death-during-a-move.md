@@ -48,7 +48,8 @@ it has then answered only from its gate, and promised nothing.
 ## Checks
 
 The model holds with both rules in the searches of `check`, of up to 1.6 million states, and fails with each of five planted bugs. The schedules in the table are those found on paper.
-None of 300 new seeds failed in `REPLACEMENT`, nor in `DUPLICATE_REPLACEMENT`. The tester's script kept its leader in 4 of 4 runs.
+With two spares, a restart and an exclusion it holds in 6.5 million states. Two searches with two restarts did not finish in the minutes that they got on busy cores.
+None of 800 new seeds failed in `REPLACEMENT`, nor in `DUPLICATE_REPLACEMENT`, nor of 100 with five replicas. The tester's script kept its leader in 5 of 5 runs.
 
 **Cost.** A withdrawn move costs an election. For up to 2 s after a move, F cannot exclude a new machine that never appears.
 

@@ -5,7 +5,8 @@ These were on record from earlier checks by model testers. Each was fixed, or is
 ## Fixed
 
 **A power loss took the last 0.2 to 0.5 s of a mark.** A majority of directories from that interval then served without a message. The sync had been [left out](high-water-marks.md) for its cost.
-A leader now syncs its mark before each acknowledgement, and followers do not. The earlier measurement of that sync raised the median booking from about 2.2 to 2.7 ms. Runs have no marks, and are unchanged.
+A leader now syncs its mark before each acknowledgement, and followers do not. The earlier measurement of that sync raised the median booking from about 2.2 to 2.7 ms.
+Three alternating runs on a busy machine could not resolve that: 8.2, 7.6 and 8.6 ms before, and 8.1, 9.2 and 8.6 ms after. Runs have no marks, and are unchanged.
 `MarkGuardTest.syncsEachMarkBeforeItsBookingsAreAcknowledged` checks the order; no test cuts the power.
 
 **A refused start raised the term of old directories.** They then looked later than the shard's own, and one of those could not join two of them. A replica whose log is too short for a shared mark now stops after
