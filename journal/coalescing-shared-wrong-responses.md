@@ -27,6 +27,8 @@ Found by model testers, or documented as limits before.
 | Any write ends all sharing | A busy service would share nothing |
 | **The time of each client's last write, in a table of 65,536** | Chosen. A write through another proxy is still missed |
 
+A 5xx is as public as the read's last answer. Before the first answer I kept it within one address, and a model tester's failing page got 1,987 upstream requests instead of 22. It is now shared then, so an error page that names its user can still reach another.
+
 **Cost.** A route without caching headers now shares only within one address. The tables take about 1 MiB. Behind one address, every write counts for all its clients: 100 a second raised a hot page's upstream requests from 20 to 331. Reads no longer join once the response's head has arrived.
 
 ## A slow route was shed

@@ -134,9 +134,7 @@ final class ReadCoalescer {
     Key publicKey = createKey(head, /* includesAddress= */ false);
     int readHash = publicKey.hashCode();
     return requests.compute(
-        wasPublic(readHash, /* defaultValue= */ true)
-            ? publicKey
-            : createKey(head, /* includesAddress= */ true),
+        wasPublic(readHash) ? publicKey : createKey(head, /* includesAddress= */ true),
         (key, current) ->
             current != null && current.startNanos > minStartNanos && current.tryAddFollower(read)
                 ? current
@@ -161,15 +159,16 @@ final class ReadCoalescer {
   boolean recordResponse(SharedRequest request, HttpResponse head) {
     boolean isPublic = SharedResponse.isMarkedPublic(head);
     if (head.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
-      return isPublic || wasPublic(request.readHash, /* defaultValue= */ false);
+      return isPublic || wasPublic(request.readHash);
     }
     lastAnswers.set(findReadIndex(request.readHash), new LastAnswer(request.readHash, isPublic));
     return isPublic;
   }
 
-  private boolean wasPublic(int readHash, boolean defaultValue) {
+  /** Returns true for a read that has had no answer yet. */
+  private boolean wasPublic(int readHash) {
     LastAnswer answer = lastAnswers.get(findReadIndex(readHash));
-    return (answer != null && answer.readHash == readHash) ? answer.isPublic : defaultValue;
+    return answer == null || answer.readHash != readHash || answer.isPublic;
   }
 
   private static int findReadIndex(int readHash) {

@@ -166,6 +166,15 @@ class CoalescingTest {
   }
 
   @Test
+  void failureOfAReadThatHasHadNoAnswerReachesEveryAddress() throws Exception {
+    RawConnection follower = addFollower("X-Forwarded-For: 192.0.2.1");
+    upstream.serve((head, second) -> second.writeOk("own"));
+    server.writeLines("HTTP/1.1 500 Error\nConnection: close\nContent-Length: 0\n\n");
+
+    assertThat(follower.readStatus()).isEqualTo(500);
+  }
+
+  @Test
   void unmarkedResponseOfAnotherTargetDoesNotEndTheSharing() throws Exception {
     upstream.serve((head, second) -> second.writeOk("unmarked"));
     fixture.connect(proxy).writeGet("/events/2").readMessageBody();
