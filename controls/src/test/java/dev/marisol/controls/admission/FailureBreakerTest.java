@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A route whose requests fail runs only probes, and one that is merely slow does not. */
 class FailureBreakerTest {
@@ -89,6 +90,33 @@ class FailureBreakerTest {
                 service.clock.createDeadline(Duration.ofSeconds(10))))
         .join()
         .discard();
+    service.offerLoad(2.0 / 30, 20);
+
+    assertThat(service.offerLoad(2.0 / 30, 60).getLateShare()).isLessThan(0.05);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A few fast requests with a long timeout distort the measurements of their route",
+      withExceptions = AssertionError.class)
+  void fastRequestsWithALongTimeoutMakeNoOtherLate() {
+    SimulatedService service = new SimulatedService(SimulatedService.Model.POOL, 1);
+    service.slowdownFactor = 30;
+    service.offerLoad(0.4 / 30, 20);
+    for (int second = 0; second < 80; second++) {
+      service.clock.schedule(
+          Duration.ofSeconds(second).toNanos(),
+          () -> {
+            Deadline deadline = service.clock.createDeadline(Duration.ofSeconds(10));
+            var unused =
+                service
+                    .gate
+                    .acquireAsync(
+                        new AdmissionRequest(
+                            RequestContext.DEFAULT.withDeadline(deadline), "route-0", 0))
+                    .thenAccept(permit -> service.clock.schedule(1_000_000, permit::close));
+          });
+    }
     service.offerLoad(2.0 / 30, 20);
 
     assertThat(service.offerLoad(2.0 / 30, 60).getLateShare()).isLessThan(0.05);

@@ -105,6 +105,27 @@ class UnsheddableRouteTest {
     assertThat(measureMeanCriticalLoss(Priority.NORMAL)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Before it starts, a cache hit looks like a miss that could not be shed later",
+      withExceptions = AssertionError.class)
+  void routeWithFewUnsheddableMissesKeepsItsHits() {
+    WorkerGate fullGate = new WorkerGate(1);
+    var unused = fullGate.acquireAsync(RequestContext.DEFAULT);
+    InnerGateCheck check = new InnerGateCheck(fullGate, 0);
+    RequestContext context = RequestContext.DEFAULT.withPriority(Priority.BACKGROUND);
+    Random random = new Random(1);
+
+    for (long nanos = 0; nanos < 10 * SECOND; nanos += SECOND / 1000) {
+      Permit refusal = check.findRefusal(context, nanos);
+      if (random.nextDouble() > 0.12) {
+        assertThat(refusal).isNull();
+      } else if (refusal == null) {
+        check.recordUnsheddableConnection(nanos);
+      }
+    }
+  }
+
   /** The pool serves 100 queries/s, of which the critical route needs 70. */
   private static double measureMeanCriticalLoss(Priority surgePriority) {
     return LongStream.range(0, 20)
