@@ -63,6 +63,8 @@ Requiring a serving host alone was rejected on paper: with `replicas: 1`, the ch
 Two smaller finds followed. A copy that had only been resized, or had retired a host, still changed the serving chain. A host that joins one now gives up whatever it knows beyond it, except added hosts, since that is how a host joins.
 And a repaired host that returned after its own `restore` was refused for its unused directory, because no mark was left. A leader now suffices there.
 
+A further model tester lost 100 of 200 bookings again: an empty host took the copy's restore, and the two outnumbered the first real host that they heard. An empty host now follows the same rule, and the majority is of all hosts.
+
 ## Cost
 
 A leader compares a few hashes five times a second. A returning host with another history starts twice.

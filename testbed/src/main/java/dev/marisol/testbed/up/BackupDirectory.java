@@ -118,6 +118,14 @@ public final class BackupDirectory {
         }
       }
     } catch (DataDirectoryException damage) {
+      for (int node : localNodes) {
+        for (Path file :
+            StoredReplica.listFiles(dataDirectory.resolve(topology.getNodeName(node)))) {
+          Files.delete(file);
+        }
+      }
+      // The next start would overwrite any replicas that the operator puts there instead.
+      deleteRestoreMarker();
       if (isNewDirectory) {
         FileUtils.deleteDirectory(dataDirectory.toFile());
       }

@@ -40,11 +40,7 @@ final class ForeignHosts {
    * @param replicaHosts the other hosts that have a replica
    */
   boolean isOutnumberedByRestore(Set<Integer> ownHosts, Set<Integer> replicaHosts) {
-    return hasHeardFrom(replicaHosts, ownHosts)
-        && contradictionsByHost.values().stream()
-                .filter(other -> other.decision().hasLaterRestore())
-                .count()
-            > countOwnHosts(ownHosts);
+    return hasHeardFrom(replicaHosts, ownHosts) && countLaterRestores() > countOwnHosts(ownHosts);
   }
 
   /**
@@ -65,6 +61,17 @@ final class ForeignHosts {
                         + " contradict, or one ran apart after a restore. Give the host with the wrong one its own directory, or an"
                         + " empty --output")
                     .formatted(localHost, entry.getKey(), entry.getValue().decision().shard()));
+  }
+
+  /** Returns whether most of {@code hostCount} hosts have run since a later restore. */
+  boolean hasMajorityWithRestore(int hostCount) {
+    return 2 * countLaterRestores() > hostCount;
+  }
+
+  private long countLaterRestores() {
+    return contradictionsByHost.values().stream()
+        .filter(other -> other.decision().hasLaterRestore())
+        .count();
   }
 
   private boolean hasHeardFrom(Set<Integer> hosts, Set<Integer> ownHosts) {

@@ -173,7 +173,12 @@ final class NetworkedHosts implements OtherHosts {
             () ->
                 foreignHosts
                     .findRefusal(reportsByHost.keySet(), listReplicaHosts())
-                    .filter(refusal -> !isChainServing));
+                    .filter(refusal -> !isChainServing && hasMarks()));
+  }
+
+  /** A host without marks is of no history yet, so it neither counts for one nor is refused. */
+  private boolean hasMarks() {
+    return !marks.getMarks().equals(ChainMarks.NONE);
   }
 
   private Set<Integer> listReplicaHosts() {
@@ -492,8 +497,8 @@ final class NetworkedHosts implements OtherHosts {
                 report.repairs(),
                 report.isServing()
                     || (!acceptsRequests
-                        && foreignHosts.isOutnumberedByRestore(
-                            reportsByHost.keySet(), listReplicaHosts()))),
+                        && foreignHosts.hasMajorityWithRestore(
+                            membership.countHosts() - (hasMarks() ? 0 : 1)))),
             marks.getMarks(),
             repairs.getReport(),
             membership.compareWith(report.tiers(), report.addedHosts()));

@@ -127,7 +127,7 @@ final class ReportFilter {
       return new Foreign(divergedShard.get(), false);
     }
     List<Integer> missedShards = listShardsRunSinceRestore(report.marks(), marks);
-    if (!missedShards.isEmpty() && !report.isOfRunningChain() && !marks.equals(ChainMarks.NONE)) {
+    if (!missedShards.isEmpty() && !report.isOfRunningChain()) {
       return new Foreign(missedShards.get(0), true);
     }
     boolean isOutdated = report.marks().lacksRestoreOf(marks);

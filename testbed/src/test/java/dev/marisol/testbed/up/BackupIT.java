@@ -134,6 +134,11 @@ class BackupIT {
     }
 
     assertRefused(output, "store-1.log is missing, damaged or from another backup");
+
+    Path data = Files.createDirectory(output.resolve("data"));
+    assertThat(startUp(output).waitForExit()).isEqualTo(2);
+    assertThat(data.resolve("restoring")).doesNotExist();
+    assertThat(StoredReplica.listReplicas(data)).isEmpty();
   }
 
   private void assertRefused(Path output, String expectedMessage) throws Exception {

@@ -66,6 +66,10 @@ class ReportFilterTest {
   @Test
   void restoredCopyAndChainAreForeignToEachOther() {
     assertThat(
+            new Host(ChainMarks.NONE, RepairReport.NONE)
+                .receiveReport(new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE, false)))
+        .isEqualTo(new Foreign(0, true));
+    assertThat(
             new Host(MARKS, MOVED)
                 .receiveReport(new Claims(RESTORED_MARKS, Set.of(), RepairReport.NONE, false)))
         .isEqualTo(new Foreign(0, true));
