@@ -13,13 +13,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 | The chain's caches | [Freshness as a point in time](freshness-as-a-point-in-time.md); [The near cache, eviction by frequency, and ranking loads](near-cache.md); [The edge cache](edge-cache.md); [Which cache rules earn their place](cache-rules.md); [Where a dead node's keys are cached, and who fills](fallback-cache.md); [Handing copies back to a cache node](cache-handoff.md); [Relaying the change feed](feed-relays.md) |
 | The gateway and connections | [Many, idle and stalled connections](connections.md); [Both ends prove the token](mutual-handshake.md); [What the JVM compiles at a first overload](first-overload.md); [Several event loops in a gateway](gateway-event-loops.md); [The path of a read in the gateway](gateway-request-path.md); [What HTTP/1.1 costs, and why it is not refused](http1-cost.md); [Packet loss and a packet limit, without root](packet-faults.md); [A connection paces its writes](write-pacing.md) |
 | The store | [The start-up gate](store-start-up-gate.md); [A shard replaces the machine of a replica](store-replacing-a-replica.md); [Who decides on a repair, and where the replica goes](repair-without-a-coordinator.md); [Store elections](store-elections.md); [Foreign and forked data directories](store-foreign-directories.md); [Snapshots and the ledger](store-snapshots.md); [Moving leadership for the callers](store-leadership-transfer.md); [The CPU cost of replication](store-replication-cost.md); [The store at a million requests/s](store-at-a-million-requests.md) |
-| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md); [Cells: a node's peers do not grow with the chain](cells.md); [One command gives the verdict on several hosts](one-command-verdict.md); [`national-release` on real machines](national-release-on-real-machines.md); [Collapse on demand](collapse-on-demand.md) |
-| Verdicts and reports | [A checker that streams](checker.md); [Which late failures a fault excuses](exemptions.md); [A run ended before the relapse](relapse-after-one-ttl.md); [A lower bound on the loss](least-loss.md); [Explaining a collapse from its record](explanation.md); [The latency of a request without an answer](latency-of-unanswered-requests.md); [The route of an attempt](route-of-an-attempt.md); [Verdicts with populations and journeys](population-verdicts.md) |
+| Membership, hosts and live chains | [A membership with a version](membership.md); [What runs on real machines found](several-machines.md); [A lost host, and its return](lost-hosts.md); [A backup of a running chain](live-backup.md); [High-water marks outside the data](high-water-marks.md); [Cells: a node's peers do not grow with the chain](cells.md); [One command gives the verdict on several hosts](one-command-verdict.md); [`national-release` on real machines](national-release-on-real-machines.md); [Collapse on demand](collapse-on-demand.md); [What a report of another history may change](reports-of-another-history.md) |
+| Verdicts and reports | [A checker that streams](checker.md); [Which late failures a fault excuses](exemptions.md); [A run ended before the relapse](relapse-after-one-ttl.md); [A lower bound on the loss](least-loss.md); [Explaining a collapse from its record](explanation.md); [The latency of a request without an answer](latency-of-unanswered-requests.md); [The route of an attempt](route-of-an-attempt.md); [Verdicts with populations and journeys](population-verdicts.md); [The end of the load faked a recovery](load-tail.md) |
 | Simulation, sweep and search | [Every simulation pays for CPU, and a pass has a margin](cpu-margin.md); [CPU limits, real and simulated](cpu-limits.md); [The incident search](search.md); [Sweep: bisection and early stop](sweep.md); [A request that waits costs more](backlog-cost.md); [Fewer runs in a sweep](sweep-cost.md) |
 | Scenarios | [Scenario loading](scenario-loading.md); [Fixed small forms in place of the shrinker](fixed-small-forms.md); [Any number outside a CSV file's table needs `rate_unit`](csv-numbers-outside-the-table.md); [Populations and journeys](journeys.md); [The on-sale, against a limit per client](on-sale.md) |
 | Load on a user's own service | [Running a user's own service](own-service.md); [A verdict on a user's service that can gate a release](release-gate.md); [Three false verdicts on a user's service](failures-that-are-not-overload.md); [Load over https](https-load.md); [Journeys and several hosts for a user's service](service-journeys.md) |
 | The library's cache and clients | [Moving the cache controls into the library](look-aside-cache.md); [Deadlines, retries and failover for RestClient](outgoing-http.md) |
-| The library's gate and adapters | [A gate that learns from outcomes](gate-redesign.md); [Admission for blocking services](worker-gate.md); [A concurrency limit that needs no size](adaptive-limit.md); [The cost of a permit](permit-cost.md); [A proxy for services that are not Java](proxy.md); [The gate, second design](gate-second-design.md); [The proxy's speed and its own overload, second round](proxy-speed.md) |
+| The library's gate and adapters | [A gate that learns from outcomes](gate-redesign.md); [Admission for blocking services](worker-gate.md); [A concurrency limit that needs no size](adaptive-limit.md); [The cost of a permit](permit-cost.md); [A proxy for services that are not Java](proxy.md); [The gate, second design](gate-second-design.md); [The proxy's speed and its own overload, second round](proxy-speed.md); [One outcome per request](one-outcome-per-request.md) |
 
 ## The testbed as a whole
 
@@ -90,6 +90,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A near cache that stayed empty](near-cache-without-misses.md)
 - [A restored shard under running upper tiers](restored-shard.md)
 - [A suspended host served stale reads](suspended-host.md)
+- [A gateway's change feed stopped for good](gateway-feed-stopped.md)
 
 ## The gateway and connections
 
@@ -125,6 +126,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A caller whose clock had stood still had its requests expire for a minute](stalled-clock-expired-requests.md)
 - [Three documented responses did not reach the client](unreadable-limit-responses.md)
 - [A peer with another secret could fill the log](warning-rate.md)
+- [A switch of controls left requests without a reply](switch-dropped-held-requests.md)
 
 ## The store
 
@@ -162,6 +164,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A zero-filled record kept a single replica from starting](store-zero-filled-record.md)
 - [A zeroed block dropped acknowledged bookings](store-zeroed-sector.md)
 - [A leader that had lost its CPU kept its role](throttled-leader-kept-its-role.md)
+- [A death during a move](store-death-during-a-move.md)
+- [After and during a hung disk](store-hung-disk.md)
+- [A deleted ledger was not rewritten](store-idle-damage.md)
+- [Known losses and outages of the store](store-limits-of-the-marks.md)
+- [Directories with bookings were ignored](store-unread-directories.md)
 
 ## Membership, hosts and live chains
 
@@ -194,6 +201,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Several hosts without their files sold every seat again](shard-lost-on-every-host.md)
 - [`status` showed old states as present](status-showed-old-state.md)
 - [`up` deleted a user's files](up-deleted-user-files.md)
+- [A fault that raced a replica's move](fault-raced-a-move.md)
+- [The live page missed resizes and other hosts' faults](live-page-missed-changes.md)
+- [Every host sent the whole load](load-of-several-hosts.md)
+- [Repairs that were blocked, early or lost](repairs-that-never-ended.md)
+- [What a report of another history may change](reports-of-another-history.md)
+- [A resize that was not saved, or not yet restored](resize-was-not-saved.md)
+- [Resizes that left a tier without a running node](scale-in-kept-dead-nodes.md)
 
 ## Verdicts and reports
 
@@ -218,6 +232,14 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A reused output directory kept earlier results](reused-output-kept-results.md)
 - [Runs that end without a verdict](runs-without-a-verdict.md)
 - [Every attempt at a stopped gateway was exempt](stopped-gateway-exemption.md)
+- [An exhausted container was a valid host](container-limits.md)
+- [The explanation blamed a shard that was not the limit](explanation-blamed-a-busy-shard.md)
+- [The end of the load faked a recovery](load-tail.md)
+- [No sample was taken for success](no-sample.md)
+- ["Lost bookings" had two meanings](one-meaning-for-each-loss.md)
+- [A run ended while the chain could still relapse](run-until-settled.md)
+- [The runner's memory grew without levelling off](runner-memory.md)
+- [Limits, promises and keys that were skipped](skipped-checks.md)
 
 ## Simulation, sweep and search
 
@@ -247,6 +269,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Automatic sizing loosened the counts of `expect`](sizing-loosened-expect.md)
 - [A reduction broke `shed_latency` in a severe slowdown](sizing-slowed-small-shards.md)
 - [An unpaired surrogate failed only after the run](unpaired-surrogate-in-scenario.md)
+- [A CSV file's title was refused, with advice that multiplied the load by 60](csv-header-unit.md)
 
 ## Load on a user's own service
 
@@ -262,6 +285,10 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A `start` without `stop` was terminated after 50 s](start-without-stop-was-killed.md)
 - [The losses of a surge made a slow service "unhealthy before the trigger"](surge-losses-failed-health-gate.md)
 - [Placeholders were not escaped in XML bodies](xml-body-was-not-escaped.md)
+- [The health checks of a service, and the progress table](health-of-a-service.md)
+- [The load client guessed, or broke, at the edges of HTTP](load-client-protocol-errors.md)
+- [`--controls on` gave a service another load](same-load-behind-the-proxy.md)
+- [Redirects, logins and 401s counted as answered requests](step-counts-once.md)
 
 ## The library's cache and clients
 
@@ -328,3 +355,18 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A service that started in an overload stayed collapsed](start-in-overload.md)
 - [The task of an ended task deadlocked a fixed gate](task-of-ended-task-deadlocks-gate.md)
 - [Long polls that timed out kept their permits](timed-out-polls-kept-permits.md)
+- [A clock that was set back kept the waiting room open](clock-step-keeps-waiting-room-open.md)
+- [Coalescing shared wrong responses, shed a slow route and hung the proxy](coalescing-shared-wrong-responses.md)
+- [A hung request kept a breaker open](hung-request-kept-breaker-open.md)
+- [A background route that began during an overload was never shed](late-background-route-never-shed.md)
+- [The library's recorded issues: one fix, and why the others have none](library-issues-without-a-fix.md)
+- [One client's timeout, path or cookies decided for others](one-client-decides-for-another.md)
+- [One outcome per request](one-outcome-per-request.md)
+- [Healthy upstreams got no traffic](proxy-balancing.md)
+- [The proxy mixed two clocks, and `proxy switch` changed too many proxies](proxy-clock-and-switch.md)
+- [A disconnect arrived 5 s late, and a half-close lost its response](proxy-disconnects.md)
+- [An early response truncated its upload](proxy-early-responses.md)
+- [The proxy's metrics were empty, wrong, or blocked a restart](proxy-metrics.md)
+- [Slow downloads were cut, and stalled uploads blocked their connection](proxy-slow-readers.md)
+- [Upstream connections that failed healthy requests](proxy-upstream-connections.md)
+- [A CORS filter of other URLs turned sheds into 403](unmapped-cors-filter.md)
