@@ -57,3 +57,8 @@ Mostly 401s after the fault made a run `invalid`, since the token might have exp
 On 0.5.0, 20 of its 64 seeds fail on the verdict alone. Its expected failure is the fixed token.
 
 Of 1,200 seeds, all agreed in every count. One recovered run was `invalid`, because nearly all of its journeys finished after the measured period. The checker now counts those.
+
+## A request for the login form hid the login page
+
+A model tester found one more false pass. With the login `POST /login?remember=1` and a request `GET /login` for its form, the path seemed to serve several pages, so only a redirect with `remember=1` counted as one to the login page: 688 orders that were never placed counted as answered.
+Only another request with a query of its own now shows that. `ServiceSessionTest.findsThePageOfALoginWithAQuery` has the case.

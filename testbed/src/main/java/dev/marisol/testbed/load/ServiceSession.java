@@ -69,10 +69,7 @@ public final class ServiceSession {
       String path = StringUtils.substringBefore(login.path(), '?');
       return path.matches("/|.*/index\\.\\w+")
           || service.requests().stream()
-              .anyMatch(
-                  other ->
-                      !other.equals(login)
-                          && StringUtils.substringBefore(other.path(), '?').equals(path));
+              .anyMatch(other -> !other.equals(login) && other.path().startsWith(path + "?"));
     }
 
     /** Returns the path of the service's URL, which precedes that of each request. */

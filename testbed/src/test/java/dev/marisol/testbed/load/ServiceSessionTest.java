@@ -198,6 +198,7 @@ class ServiceSessionTest {
   @ParameterizedTest
   @CsvSource({
     "/events, /sign-in?user=u{client_index}&remember=1, /api/sign-in?next=a, true",
+    "/sign-in, /sign-in?remember=1, /api/sign-in?next=a, true",
     "/events, /index.php?action=login, /api/index.php?page=thanks, false",
     "/events, /?action=login, /api/?page=thanks, false",
     "/app?page=events, /app?page=login&user=u{client_index}, /api/app?next=a&page=login, true",
