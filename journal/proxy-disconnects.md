@@ -62,3 +62,5 @@ That fix had a regression, which another model tester found: a peer that only wr
 
 HAProxy varied as much as the difference, so no cost could be measured. On four cores of a busy machine, the ticket shop lost 3,868-4,498 requests to `table-lock`, against 3,797-4,457 with 0.5.0.
 To `surge` it lost 3,707-7,089 in five runs, against 2,646-5,821 in six. A sixth run, with the first version's short hold, was invalid for a stall of its generator, and stayed collapsed to its end. I did not find out why.
+
+After the last of the proxy's fixes, `examples/ticket-shop/run surge marisol` ran four times alternately with 0.5.0, on 4 cores of a shared machine. All eight runs recovered. 0.5.0 lost 4,589 to 6,667 requests, and the new code 3,512 to 6,841.
