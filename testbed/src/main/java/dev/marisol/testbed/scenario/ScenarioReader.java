@@ -77,6 +77,11 @@ final class ScenarioReader {
     Field description = root.get("description");
     double requestWeight =
         cpuScale.isAbsent() ? 1 : Math.max(1, cpuScale.readDouble(MIN_SCALE, 1000) / scale);
+    Topology topology =
+        service == null
+            ? ScalingReader.addSpares(
+                root, readTopology(root.get("topology"), root.get("cache").get("placement")))
+            : service.toTopology();
     return new Scenario(
         root.get("name").readLine(MAX_NAME_LENGTH),
         description.isAbsent() ? "" : description.readText(),
@@ -85,16 +90,14 @@ final class ScenarioReader {
         root.get("recovery_window").readDuration(Duration.ofSeconds(1)),
         scale,
         requestWeight,
-        service == null
-            ? ScalingReader.addSpares(
-                root, readTopology(root.get("topology"), root.get("cache").get("placement")))
-            : service.toTopology(),
+        topology,
         service == null ? readInventory(root.get("inventory")) : service.toInventory(),
         workload,
         rider,
         readCallingTier(
             root.get("gateway"),
-            EventLoopReader.readCount(root, requestWeight * workload.rateProfile().getMaxRate())),
+            EventLoopReader.readCount(
+                root, topology, requestWeight * workload.rateProfile().getMaxRate())),
         readCallingTier(root.get("booking"), /* eventLoopCount= */ 1),
         readCache(root.get("cache")),
         readStore(root.get("store")),

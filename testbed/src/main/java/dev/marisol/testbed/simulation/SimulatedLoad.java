@@ -109,8 +109,11 @@ final class SimulatedLoad implements LoadControl {
           portIndexes,
           cluster.listAcceptQueues(scenario.topology().getTierIndex(gateway)));
     }
+    // This one generator stands for many, whose batches would reach all loops at any time.
     return RoundRobinCaller.combineConnections(
-        portIndexes.stream().map(port -> new RpcClient(environment, port)).toList());
+        portIndexes.stream().map(port -> new RpcClient(environment, port)).toList(),
+        environment.loop(),
+        /* maxBatchSize= */ 1);
   }
 
   private Runnable bindToRunner(Runnable callback) {

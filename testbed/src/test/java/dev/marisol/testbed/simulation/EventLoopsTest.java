@@ -79,7 +79,10 @@ class EventLoopsTest {
   @ParameterizedTest
   @CsvSource({
     "workload.rate=45000, 1",
-    "workload.rate=400000, 3",
+    "workload.rate=380000, 3",
+    "workload.rate=1650000 topology.gateways=24 topology.booking_nodes=24, 2",
+    "workload.rate=1650000 topology.gateways=24 topology.booking_nodes=24 topology.cells=1, 1",
+    "workload.rate=200000 topology.gateways=3, 2",
     "rider.protocol=http1, 1",
     "rider.protocol=http1 workload.rate=9000, 3",
     "rider.protocol=http1 workload.rate=9000 workload.rate_factor=0.1, 3",
