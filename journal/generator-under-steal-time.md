@@ -9,3 +9,7 @@ No local machine has such steal time, so only virtual machines can show:
 2. Is the lag a shortage of one thread's CPU, or the collector's pauses, whose threads must wake each other on other cores?
 
 About one machine in four is badly affected at a time, so this takes 12 machines of 8 cores for five minutes.
+
+The first probes showed that a core which never sleeps loses little. That leaves a third question, for 16 machines and four minutes:
+
+3. Does it help if the generator's loop spins, or if threads of idle priority keep all cores from sleeping? Or is the gain lost once every core does so?
