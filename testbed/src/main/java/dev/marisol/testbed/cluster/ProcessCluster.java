@@ -59,8 +59,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final Path directory;
   private final NodeDisks disks;
 
-  /** Takes seconds for millions of keys, so it is sampled while the processes start. */
-  private final CompletableFuture<CachePreload> preload;
+  private final PreloadCommands preload;
 
   private final int localNodeCount;
   private final double requestRate;
@@ -100,7 +99,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     clusterFile = new RetryingWriter(group, () -> this::writeClusterFile, error -> {});
     disks = new NodeDisks(directory);
     router = KeyRouter.createInitial(topology);
-    preload = CompletableFuture.supplyAsync(() -> samplePreload(scenario, controls, layout));
+    preload = new PreloadCommands(group, scenario, controls, layout);
     requestRate = scenario.workload().rateProfile().getMaxRate();
     bookingShare = scenario.workload().bookingShare();
     localNodeCount = listLocalNodes().size();
@@ -119,6 +118,9 @@ public final class ProcessCluster implements ClusterControl, Closeable {
    * @param selfWarmUp whether nodes warm up by themselves, for lack of warm-up traffic
    */
   public CompletableFuture<Void> startNodes(boolean selfWarmUp) {
+    if (!selfWarmUp) {
+      var unused = preload.prepareLines(null);
+    }
     return launchNodes(new StartLimiter(2 * coreCount), selfWarmUp, true);
   }
 
@@ -363,7 +365,17 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   @Override
   public void preloadCache(int node, Runnable onLoaded) {
-    sendCommand(node, new NodeCommand.PreloadCache(awaitPreload().getState(node)), onLoaded);
+    var unused =
+        preload
+            .takeLine(node)
+            .thenAccept(
+                line -> {
+                  if (line == null) {
+                    onLoaded.run();
+                  } else {
+                    applyIfLocal(node, onLoaded, process -> process.sendLine(line, onLoaded));
+                  }
+                });
   }
 
   @Override
@@ -371,23 +383,12 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     sendCommand(node, new NodeCommand.RestoreLifetimes(leadNanos), onRestored);
   }
 
-  /** The first generator host describes the whole cache tier to the checker. */
-  private static CachePreload samplePreload(
-      Scenario scenario, ControlSet controls, ClusterLayout layout) {
-    boolean describesChain = layout.hostIndex() == layout.firstGeneratorHost();
-    return layout.hostCount() == 1
-        ? new CachePreload(scenario, controls)
-        : CachePreload.sampleNodes(
-            scenario,
-            controls,
-            node ->
-                layout.isLocal(node)
-                    || (describesChain && scenario.topology().getTier(node) == Tier.CACHE));
-  }
-
-  /** Blocks until the steady state of the caches has been sampled. Thread-safe. */
-  CachePreload awaitPreload() {
-    return preload.join();
+  /**
+   * Samples the steady state of the caches in the background, and passes it to {@code listener} on
+   * a worker thread before any node is preloaded. Must precede {@link #startNodes}.
+   */
+  void samplePreload(Consumer<CachePreload> listener) {
+    var unused = preload.prepareLines(listener);
   }
 
   @Override

@@ -232,21 +232,23 @@ public final class ProcessRunner implements ChainRunner {
     }
 
     private void describeChain(CachePreload preload, RunRecorder recorder) {
-      if (layout.hostIndex() == layout.firstGeneratorHost()) {
-        ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
-        recorder.runAtStart(
-            () -> recorder.recordEvent(time -> new Event.ChainDescribed(time, model)));
-      }
+      ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
+      recorder.runAtStart(
+          () -> recorder.recordEvent(time -> new Event.ChainDescribed(time, model)));
     }
 
     private void runCluster(ProcessCluster cluster, HostGroup hosts, RepairCoordinator repairs)
         throws IOException, InterruptedException {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
-      Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
-      RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
-      if (hosts.findOriginNanos().isEmpty()) {
-        describeChain(cluster.awaitPreload(), context.recorder());
+      boolean isRejoining = hosts.findOriginNanos().isPresent();
+      if (!isRejoining && layout.hostIndex() == layout.firstGeneratorHost()) {
+        group
+            .getLoop()
+            .execute(
+                () -> cluster.samplePreload(sample -> describeChain(sample, group.getRecorder())));
       }
+      Duration startupTime = startProcesses(cluster, load, isRejoining);
+      RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
       if (layout.runsGenerators()) {
         RunWatchdog watchdog = new RunWatchdog(scenario, context, group::fail);
         context.recorder().runAtStart(watchdog::watchPreTriggerPeriod);

@@ -17,7 +17,7 @@ final class ArrivalSources {
   private final Scenario scenario;
   private final KeyTables tables;
   private final List<KeyGroup> groups;
-  private final OwnedKeys ownKeys;
+  private final KeySelection ownKeys;
   private final LoopShare share;
 
   /**
@@ -28,11 +28,20 @@ final class ArrivalSources {
   record Selection(List<ArrivalSource> sources, int totalCount) {}
 
   ArrivalSources(Scenario scenario, KeyPartition partition, LoopShare share) {
+    this(scenario, new KeyTables(scenario), partition, share);
+  }
+
+  private ArrivalSources(
+      Scenario scenario, KeyTables tables, KeyPartition partition, LoopShare share) {
+    this(scenario, tables, new OwnedKeys(scenario, tables, partition), share);
+  }
+
+  ArrivalSources(Scenario scenario, KeyTables tables, KeySelection ownKeys, LoopShare share) {
     this.scenario = scenario;
     this.share = share;
-    tables = new KeyTables(scenario);
+    this.tables = tables;
+    this.ownKeys = ownKeys;
     groups = KeyGroup.listGroups(scenario.inventory());
-    ownKeys = new OwnedKeys(scenario, tables, partition);
   }
 
   Scenario getScenario() {

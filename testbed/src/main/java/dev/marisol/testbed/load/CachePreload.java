@@ -1,5 +1,7 @@
 package dev.marisol.testbed.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.services.availability.CacheLayout;
@@ -16,32 +18,40 @@ import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded sample of nodes' entries and popularity counts in the steady state, at the scenario's
  * initial rate. The cache tier's sample is the same for all control sets.
  */
 public final class CachePreload {
+  private interface NodeSampler {
+    WarmState sampleState(int tierIndex, RandomGenerator random);
+  }
+
   private final ChainSettings settings;
   private final Topology topology;
   private final CacheLayout layout;
   private final KeyDistribution distribution;
   private final double readRate;
   private final Cells cells;
-  private final IntFunction<RandomGenerator> randomOfNode;
+  private final long seed;
+
+  /** The random sequence of all nodes, or null if each has its own. */
+  private final @Nullable RandomGenerator sharedRandom;
+
   private final Map<Integer, WarmState> statesByNode = new HashMap<>();
   private final BitSet cachedKeys = new BitSet();
   private final long[] ttlNanosByKey;
@@ -49,31 +59,35 @@ public final class CachePreload {
 
   /** Samples every node, from one random sequence. */
   public CachePreload(Scenario scenario, ControlSet controls) {
-    this(scenario, controls, node -> true, createSharedRandom(scenario));
+    this(
+        scenario,
+        controls,
+        node -> true,
+        /* findsAllKeys= */ true,
+        new SplittableRandom(LoadSeeds.getPreloadSeed(scenario)));
   }
 
   /**
    * Samples the {@code selected} nodes, and the others of their cells from which they copy entries.
-   * Each node has a random sequence of its own, so that hosts agree whichever nodes they select.
+   * Each node has a random sequence of its own, so that hosts agree whichever nodes they select,
+   * and the nodes of a tier are sampled in parallel.
+   *
+   * @param findsAllKeys whether {@link #findUncachedKeys} must be exact. That samples the cache
+   *     nodes that have no room for all of their keys
    */
   public static CachePreload sampleNodes(
-      Scenario scenario, ControlSet controls, IntPredicate selected) {
-    long seed = LoadSeeds.getPreloadSeed(scenario);
-    return new CachePreload(
-        scenario, controls, selected, node -> new SplittableRandom(seed + node));
-  }
-
-  private static IntFunction<RandomGenerator> createSharedRandom(Scenario scenario) {
-    RandomGenerator random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
-    return node -> random;
+      Scenario scenario, ControlSet controls, IntPredicate selected, boolean findsAllKeys) {
+    return new CachePreload(scenario, controls, selected, findsAllKeys, null);
   }
 
   private CachePreload(
       Scenario scenario,
       ControlSet controls,
       IntPredicate selected,
-      IntFunction<RandomGenerator> randomOfNode) {
-    this.randomOfNode = randomOfNode;
+      boolean findsAllKeys,
+      @Nullable RandomGenerator sharedRandom) {
+    this.sharedRandom = sharedRandom;
+    seed = LoadSeeds.getPreloadSeed(scenario);
     settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
     cells = new Cells(topology);
@@ -84,16 +98,18 @@ public final class CachePreload {
     entryCountsByCacheIndex = new int[topology.cacheNodes()];
     boolean hasCopies = layout.controls().hasNearCache() || layout.countEdgeEntries() > 0;
     BitSet sampled = selectNodes(selected, hasCopies);
-    sampleCacheTier(scenario, sampled);
-    ttlNanosByKey = new long[hasCopies ? settings.inventory().countKeys() : 0];
-    if (hasCopies) {
-      statesByNode.values().forEach(this::indexEntries);
+    int[] gateways = listSampled(Tier.GATEWAY, sampled);
+    int[] bookingIndexes = listSampled(Tier.BOOKING, sampled);
+    boolean samplesCopies = hasCopies && gateways.length + bookingIndexes.length > 0;
+    ttlNanosByKey = new long[samplesCopies ? settings.inventory().countKeys() : 0];
+    if (findsAllKeys || !sampled.isEmpty()) {
+      sampleCacheTier(scenario, sampled, findsAllKeys);
     }
-    if (layout.countEdgeEntries() > 0) {
-      sampleGateways(sampled);
+    if (layout.countEdgeEntries() > 0 && gateways.length > 0) {
+      sampleGateways(gateways);
     }
-    if (layout.controls().countsReads()) {
-      sampleBookingTier(scenario.cache(), sampled);
+    if (layout.controls().countsReads() && bookingIndexes.length > 0) {
+      sampleBookingTier(scenario.cache(), bookingIndexes);
     }
   }
 
@@ -119,7 +135,7 @@ public final class CachePreload {
         cells.listInitialCells(Tier.GATEWAY, gateway).forEach(copiedCells::set);
       }
     }
-    for (int key = 0; key < settings.inventory().countKeys(); key++) {
+    for (int key = 0; !copiedCells.isEmpty() && key < settings.inventory().countKeys(); key++) {
       if (copiedCells.get(cells.getCellOfKey(key))) {
         nodes.set(getCacheNode(key));
       }
@@ -136,15 +152,54 @@ public final class CachePreload {
     return statesByNode.getOrDefault(nodeIndex, WarmState.EMPTY);
   }
 
-  private void sampleCacheTier(Scenario scenario, BitSet sampled) {
+  /**
+   * Returns the keys that no node holds. Edge and near caches start with copies of the cache tier's
+   * keys, so only that tier counts.
+   */
+  public BitSet findUncachedKeys() {
+    BitSet keys = (BitSet) cachedKeys.clone();
+    keys.flip(0, settings.inventory().countKeys());
+    return keys;
+  }
+
+  /** Returns the indexes within {@code tier} of the {@code sampled} nodes. */
+  private int[] listSampled(Tier tier, BitSet sampled) {
+    int firstNode = topology.getFirstIndex(tier);
+    return sampled.get(firstNode, firstNode + topology.countNodes(tier)).stream().toArray();
+  }
+
+  /** Stores the result of {@code sampler} for each of the {@code indexes} within {@code tier}. */
+  private void sampleTier(Tier tier, int[] indexes, NodeSampler sampler) {
+    int firstNode = topology.getFirstIndex(tier);
+    RandomGenerator shared = sharedRandom;
+    List<WarmState> states =
+        (shared == null ? IntStream.of(indexes).parallel() : IntStream.of(indexes))
+            .mapToObj(
+                index ->
+                    sampler.sampleState(
+                        index,
+                        shared == null ? new SplittableRandom(seed + firstNode + index) : shared))
+            .toList();
+    for (int rank = 0; rank < indexes.length; rank++) {
+      statesByNode.put(firstNode + indexes[rank], states.get(rank));
+    }
+  }
+
+  private void sampleCacheTier(Scenario scenario, BitSet sampled, boolean findsAllKeys) {
     int firstNode = topology.getFirstIndex(Tier.CACHE);
     List<IntArrayList> keysByIndex =
         partitionKeys(topology.cacheNodes(), key -> Placement.getCacheNode(key, topology));
-    Arrays.setAll(
-        entryCountsByCacheIndex,
-        index -> Math.min(keysByIndex.get(index).size(), scenario.cache().maxEntries()));
-    BitSet indexes = sampled.get(firstNode, firstNode + topology.cacheNodes());
-    if (indexes.isEmpty()) {
+    for (int index = 0; index < topology.cacheNodes(); index++) {
+      IntArrayList keys = keysByIndex.get(index);
+      entryCountsByCacheIndex[index] = Math.min(keys.size(), scenario.cache().maxEntries());
+      if (findsAllKeys && keys.size() > scenario.cache().maxEntries()) {
+        sampled.set(firstNode + index);
+      } else if (findsAllKeys) {
+        keys.forEach((int key) -> cachedKeys.set(key));
+      }
+    }
+    int[] indexes = listSampled(Tier.CACHE, sampled);
+    if (indexes.length == 0) {
       return;
     }
     KeyHistory history =
@@ -153,41 +208,47 @@ public final class CachePreload {
             : new PoissonKeyHistory(
                 key -> readRate * distribution.getProbability(key),
                 scenario.cache().getEntryLifetime().toNanos() / 1e9);
-    for (int index : indexes.stream().toArray()) {
-      RandomGenerator random = randomOfNode.apply(firstNode + index);
-      CacheNodeSampler sampler = new CacheNodeSampler(history, scenario.cache(), random);
-      IntList keys = keysByIndex.get(index);
-      statesByNode.put(
-          firstNode + index,
-          switch (scenario.cache().eviction()) {
+    sampleTier(
+        Tier.CACHE,
+        indexes,
+        (index, random) -> {
+          CacheNodeSampler sampler = new CacheNodeSampler(history, scenario.cache(), random);
+          IntList keys = keysByIndex.get(index);
+          return switch (scenario.cache().eviction()) {
             case LRU -> sampler.sampleMostRecent(keys);
             case FREQUENCY ->
                 sampler.sampleMostFrequent(
                     sampleCounts(Tier.CACHE, keys, distribution::getProbability, random));
-          });
+          };
+        });
+    statesByNode.values().forEach(this::indexEntries);
+  }
+
+  /** Gateways with the same cells share the state of the first of them. */
+  private void sampleGateways(int[] gateways) {
+    List<IntArrayList> keysByCell = partitionKeys(cells.getCount(), cells::getCellOfKey);
+    Map<List<Integer>, Integer> firstGatewaysByCells = new LinkedHashMap<>();
+    for (int gateway : gateways) {
+      firstGatewaysByCells.putIfAbsent(listCells(gateway), gateway);
+    }
+    sampleTier(
+        Tier.GATEWAY,
+        firstGatewaysByCells.values().stream().mapToInt(Integer::intValue).toArray(),
+        (gateway, random) -> {
+          IntList keys = new IntArrayList();
+          listCells(gateway).forEach(cell -> keys.addAll(keysByCell.get(cell)));
+          return copyMostRead(
+              sampleCounts(Tier.GATEWAY, keys, distribution::getProbability, random),
+              layout.countEdgeEntries());
+        });
+    for (int gateway : gateways) {
+      statesByNode.put(
+          gateway, getState(requireNonNull(firstGatewaysByCells.get(listCells(gateway)))));
     }
   }
 
-  private void sampleGateways(BitSet sampled) {
-    List<IntArrayList> keysByCell = partitionKeys(cells.getCount(), cells::getCellOfKey);
-    Map<List<Integer>, WarmState> statesByCells = new HashMap<>();
-    for (int nodeIndex : sampled.get(0, topology.gateways()).stream().toArray()) {
-      statesByNode.put(
-          nodeIndex,
-          statesByCells.computeIfAbsent(
-              cells.listInitialCells(Tier.GATEWAY, nodeIndex).boxed().toList(),
-              ownCells -> {
-                IntList keys = new IntArrayList();
-                ownCells.forEach(cell -> keys.addAll(keysByCell.get(cell)));
-                return copyMostRead(
-                    sampleCounts(
-                        Tier.GATEWAY,
-                        keys,
-                        distribution::getProbability,
-                        randomOfNode.apply(nodeIndex)),
-                    layout.countEdgeEntries());
-              }));
-    }
+  private List<Integer> listCells(int gateway) {
+    return cells.listInitialCells(Tier.GATEWAY, gateway).boxed().toList();
   }
 
   /** Returns the first booking node of those that take turns with the one at {@code index}. */
@@ -200,7 +261,7 @@ public final class CachePreload {
                 index - start, cells.getFirstBookingNode(cell + 1) - start);
   }
 
-  private void sampleBookingTier(Scenario.Cache cache, BitSet sampled) {
+  private void sampleBookingTier(Scenario.Cache cache, int[] indexes) {
     // A key that the gateways hold arrives once per gateway of its cell and lifetime.
     BitSet gatewayKeys = new BitSet();
     for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
@@ -221,32 +282,29 @@ public final class CachePreload {
         partitionKeys(
             topology.bookingNodes(),
             key -> getGroup.applyAsInt(Placement.getBookingNode(key, topology)));
-    for (int index = 0; index < topology.bookingNodes(); index++) {
-      int nodeIndex = topology.getFirstIndex(Tier.BOOKING) + index;
-      if (!sampled.get(nodeIndex)) {
-        continue;
-      }
-      NearCacheQuota quota = new NearCacheQuota(layout, nodeIndex);
-      for (int cacheIndex = 0; cacheIndex < topology.cacheNodes(); cacheIndex++) {
-        quota.recordEntryCount(cacheIndex, entryCountsByCacheIndex[cacheIndex]);
-      }
-      statesByNode.put(
-          nodeIndex,
-          copyMostRead(
+    sampleTier(
+        Tier.BOOKING,
+        indexes,
+        (index, random) -> {
+          NearCacheQuota quota =
+              new NearCacheQuota(layout, topology.getFirstIndex(Tier.BOOKING) + index);
+          for (int cacheIndex = 0; cacheIndex < topology.cacheNodes(); cacheIndex++) {
+            quota.recordEntryCount(cacheIndex, entryCountsByCacheIndex[cacheIndex]);
+          }
+          return copyMostRead(
               sampleCounts(
-                  Tier.BOOKING,
-                  keysByGroup.get(getGroup.applyAsInt(index)),
-                  weight,
-                  randomOfNode.apply(nodeIndex)),
-              layout.controls().hasNearCache() ? quota.getMaxEntries() : 0));
-    }
+                  Tier.BOOKING, keysByGroup.get(getGroup.applyAsInt(index)), weight, random),
+              layout.controls().hasNearCache() ? quota.getMaxEntries() : 0);
+        });
   }
 
   private void indexEntries(WarmState state) {
     for (int index = 0; index < state.keys().size(); index++) {
       int key = state.keys().get(index);
       cachedKeys.set(key);
-      ttlNanosByKey[key] = state.remainingTtlNanos().get(index);
+      if (ttlNanosByKey.length > 0) {
+        ttlNanosByKey[key] = state.remainingTtlNanos().get(index);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.KeyGroup;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.Scenario;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
  * keys of one {@link KeyGroup} in one cell. A generator's parts lie in as few cells as an even load
  * allows, so it talks to few gateways. No arrival or route depends on the assignment.
  */
-final class OwnedKeys {
+final class OwnedKeys implements KeySelection {
   /**
    * A group counts as at least this fraction of the mean group. Otherwise one generator would get
    * all the groups that a high skew leaves idle, and so all of a surge on cold keys.
@@ -50,12 +51,13 @@ final class OwnedKeys {
     }
   }
 
-  boolean hasKeysOf(KeyGroup group) {
+  @Override
+  public boolean hasKeysOf(KeyGroup group) {
     return cellsByGroup.containsKey(group);
   }
 
-  /** Returns the test of whether a key of {@code group} is owned. */
-  IntPredicate createFilter(KeyGroup group) {
+  @Override
+  public IntPredicate createFilter(KeyGroup group) {
     BitSet ownCells = cellsByGroup.getOrDefault(group, new BitSet());
     return key -> ownCells.get(cells.getCellOfKey(key));
   }
@@ -68,7 +70,7 @@ final class OwnedKeys {
                 cells.getCount() == 1
                     ? demand.getShare(group)
                     : demand.share()
-                        * listKeys(group)
+                        * IntStream.of(listKeys(group))
                             .filter(createFilter(group))
                             .mapToDouble(demand.keys()::getProbability)
                             .sum())
@@ -87,13 +89,11 @@ final class OwnedKeys {
         probabilities[0] = keys.getProbability(group);
         groupCells.set(0);
       } else {
-        listKeys(group)
-            .forEach(
-                key -> {
-                  int cell = cells.getCellOfKey(key);
-                  probabilities[cell] += keys.getProbability(key);
-                  groupCells.set(cell);
-                });
+        for (int key : listKeys(group)) {
+          int cell = cells.getCellOfKey(key);
+          probabilities[cell] += keys.getProbability(key);
+          groupCells.set(cell);
+        }
       }
       groupCells.stream()
           .forEach(
@@ -141,11 +141,13 @@ final class OwnedKeys {
     }
   }
 
-  private IntStream listKeys(KeyGroup group) {
-    return IntStream.range(group.trains().start(), group.trains().end())
-        .flatMap(
-            train ->
-                IntStream.range(group.days().start(), group.days().end())
-                    .map(day -> inventory.getKey(train, day)));
+  private int[] listKeys(KeyGroup group) {
+    IntArrayList keys = new IntArrayList();
+    for (int train = group.trains().start(); train < group.trains().end(); train++) {
+      for (int day = group.days().start(); day < group.days().end(); day++) {
+        keys.add(inventory.getKey(train, day));
+      }
+    }
+    return keys.toIntArray();
   }
 }

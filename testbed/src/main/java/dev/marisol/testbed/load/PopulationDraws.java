@@ -43,6 +43,7 @@ final class PopulationDraws {
   private final int[] stepIndexes;
 
   private final double timeFactor;
+  private final long maxDurationNanos;
 
   /** Creates the draws of journeys whose think times are shortened to fit {@code maxDuration}. */
   PopulationDraws(Scenario scenario, Population population, long periodSeed, Duration maxDuration) {
@@ -61,6 +62,8 @@ final class PopulationDraws {
         journey == null || journey.getMaxDuration().compareTo(maxDuration) <= 0
             ? 1
             : (double) maxDuration.toNanos() / (double) journey.getMaxDuration().toNanos();
+    maxDurationNanos =
+        journey == null ? 0 : (long) (timeFactor * (double) journey.getMaxDuration().toNanos());
   }
 
   static int getPopulationIndex(long journeyId) {
@@ -86,8 +89,7 @@ final class PopulationDraws {
 
   /** Returns the longest time from a journey's first request to its last, without any latency. */
   long getMaxDurationNanos() {
-    Journey journey = population.journey();
-    return journey == null ? 0 : (long) (timeFactor * (double) journey.getMaxDuration().toNanos());
+    return maxDurationNanos;
   }
 
   /** Returns this population's part of {@code load}, from {@code leadNanos} before time zero. */

@@ -15,7 +15,6 @@ import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.Function;
 
 /**
@@ -83,7 +82,7 @@ public final class ChainModels {
     boolean hasGatewayCaches = hasGatewayCaches(scenario, controls);
     return new ChainModel(
         scenario.inventory().days(),
-        findUncachedKeys(scenario, preload).toByteArray(),
+        preload.findUncachedKeys().toByteArray(),
         hasGatewayCaches,
         hasGatewayCaches ? UncommonKeys.findKeys(scenario).toByteArray() : new byte[0],
         faultLagNanos,
@@ -103,17 +102,6 @@ public final class ChainModels {
     return Math.min(
         calls.timeout().toNanos(),
         calls.retries() * (calls.backoff().getMaxDelayNanos(calls.retries()) + 2 * faultLagNanos));
-  }
-
-  /** Near caches start with copies of the cache tier's keys, so only that tier counts. */
-  private static BitSet findUncachedKeys(Scenario scenario, CachePreload preload) {
-    BitSet keys = new BitSet();
-    keys.set(0, scenario.inventory().countKeys());
-    int firstNode = scenario.topology().getFirstIndex(Tier.CACHE);
-    for (int index = 0; index < scenario.topology().cacheNodes(); index++) {
-      preload.getState(firstNode + index).keys().forEach(keys::clear);
-    }
-    return keys;
   }
 
   private static ChainModel.TierCosts describeCosts(

@@ -11,6 +11,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -54,22 +55,44 @@ class CachePreloadTest {
     Topology topology = scenario.topology();
     for (ControlSet controls :
         ControlSet.parseAll("on", "on-without-edge-cache", "off-with-edge-cache", "off")) {
-      CachePreload all = CachePreload.sampleNodes(scenario, controls, node -> true);
+      CachePreload all = CachePreload.sampleNodes(scenario, controls, node -> true, false);
       for (int index = 0; index < topology.getFirstIndex(Tier.STORE); index++) {
         int selected = index;
-        CachePreload one = CachePreload.sampleNodes(scenario, controls, node -> node == selected);
+        CachePreload one =
+            CachePreload.sampleNodes(scenario, controls, node -> node == selected, false);
         assertThat(one.getState(selected))
             .as("%s, node %d", controls.name(), selected)
             .isEqualTo(all.getState(selected));
       }
       assertThat(
               listKeys(
-                      CachePreload.sampleNodes(scenario, controls, node -> node == 0),
+                      CachePreload.sampleNodes(scenario, controls, node -> node == 0, false),
                       topology,
                       Tier.CACHE)
                   .size())
           .isLessThan(listKeys(all, topology, Tier.CACHE).size());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 200_000})
+  void findsTheUncachedKeysBySamplingOnlyNodesThatEvict(int maxEntries) {
+    Scenario scenario =
+        ScenarioDocument.parse(
+                "{scale: 0.05, faults: [{at: 5s, type: release, day: 3, share: 0.5, duration: 5s}]}",
+                "test")
+            .withAssignment("cache.max_entries=" + maxEntries)
+            .resolve();
+    Topology topology = scenario.topology();
+    CachePreload all = CachePreload.sampleNodes(scenario, ControlSet.ON, node -> true, false);
+    BitSet expected = new BitSet();
+    expected.set(0, scenario.inventory().countKeys());
+    listKeys(all, topology, Tier.CACHE).forEach(expected::clear);
+
+    CachePreload none = CachePreload.sampleNodes(scenario, ControlSet.ON, node -> false, true);
+
+    assertThat(none.findUncachedKeys()).isEqualTo(expected).isNotEqualTo(new BitSet());
+    assertThat(listKeys(none, topology, Tier.CACHE).isEmpty()).isEqualTo(maxEntries == 200_000);
   }
 
   private static List<Integer> listKeys(CachePreload preload, Topology topology, Tier tier) {
