@@ -14,7 +14,7 @@ Model testers found each of these on real processes.
 | New directories and renamed JSON files were not synced in their parent | No such call | `DurableFiles`, for every writer |
 | Deleting a replaced directory freed no space | The image for `--disk old` kept its files open | A move closes them |
 
-The marker at first outlived a refused restore, so `up` overwrote replicas that the operator then copied in. A model tester lost 100 of 200 bookings that way. A refusal now removes it with the partial files; a crash still leaves it.
+The marker at first outlived a refused restore, so `up` overwrote replicas that the operator then copied in. A model tester lost 100 of 200 bookings that way. A refusal now removes it with the partial files. For the marker that a crash leaves, see [A repeated restore overwrote replicas](repeated-restore-overwrote-replicas.md).
 
 Refusing a copy with renamed directories was the first idea. But after one more start they have their plain names again, and only the logs show the generation.
 Dropping the locations on unknown hosts was rejected on paper: the original hosts would start those replicas empty.

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.services.settings.Tier;
@@ -124,7 +126,6 @@ public final class BackupDirectory {
           Files.delete(file);
         }
       }
-      // The next start would overwrite any replicas that the operator puts there instead.
       deleteRestoreMarker();
       if (isNewDirectory) {
         FileUtils.deleteDirectory(dataDirectory.toFile());
@@ -134,9 +135,43 @@ public final class BackupDirectory {
     deleteRestoreMarker();
   }
 
-  /** Returns whether {@code data/} holds only a part of this backup, and no chain has run on it. */
+  /** Returns whether a restore of this backup into {@code data/} has begun, and not ended. */
   boolean hasInterruptedRestore() {
     return Files.exists(getRestoreMarker()) && Files.exists(path);
+  }
+
+  /**
+   * Refuses to repeat an interrupted restore unless that restore wrote all replicas' files in
+   * {@code data/}. The operator may have copied others there since.
+   */
+  void requireOnlyRestoredFiles(Manifest manifest) throws IOException {
+    Path dataDirectory = outputDirectory.resolve(NodeDisks.DIRECTORY_NAME);
+    Set<String> otherNames = new TreeSet<>(StoredReplica.listRepairedNames(dataDirectory));
+    for (StoredReplica replica : StoredReplica.listReplicas(dataDirectory)) {
+      if (!hasOnlyRestoredData(manifest, replica, dataDirectory.resolve(replica.name()))) {
+        otherNames.add(replica.name());
+      }
+    }
+    if (!otherNames.isEmpty()) {
+      throw new BadRequestException(
+          ("%1$s shows that a restore of %2$s was interrupted, but %3$s has files of %4$s, which"
+                  + " that restore did not write. To restore the backup, move them away. To serve"
+                  + " them, move the backup away, and delete %1$s and the directories of all"
+                  + " replicas that you did not put there")
+              .formatted(getRestoreMarker(), path, dataDirectory, otherNames));
+    }
+  }
+
+  private boolean hasOnlyRestoredData(Manifest manifest, StoredReplica replica, Path directory)
+      throws IOException {
+    Optional<ReplicaIdentity> identity = manifest.layout().findIdentity(replica.name());
+    if (identity.isEmpty()) {
+      return false;
+    }
+    try (FileStorage storage = FileStorage.open(directory)) {
+      return LedgerBackup.hasOnlyRestoredData(
+          this::openFile, storage, identity.get(), manifest.shards().get(identity.get().shard()));
+    }
   }
 
   /** Must precede the start of any replica in {@code data/}. */

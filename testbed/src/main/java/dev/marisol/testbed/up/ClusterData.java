@@ -143,6 +143,10 @@ public final class ClusterData {
   static ClusterData openForStart(
       Path path, Scenario scenario, List<Integer> localNodes, PrintWriter out) throws IOException {
     ClusterData data = new ClusterData(path);
+    BackupDirectory backupDirectory = new BackupDirectory(path);
+    if (backupDirectory.hasInterruptedRestore()) {
+      backupDirectory.requireOnlyRestoredFiles(data.backup.orElseThrow());
+    }
     data.checkLayout(scenario, localNodes);
     if (data.backup.isEmpty()) {
       return data;
@@ -153,7 +157,7 @@ public final class ClusterData {
       return data;
     }
     out.printf("Restoring the backup of %d bookings.%n", countBookings(manifest.shards()));
-    new BackupDirectory(path).restoreReplicas(manifest, scenario, localNodes);
+    backupDirectory.restoreReplicas(manifest, scenario, localNodes);
     return new ClusterData(path);
   }
 

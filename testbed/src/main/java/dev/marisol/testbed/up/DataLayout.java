@@ -1,5 +1,8 @@
 package dev.marisol.testbed.up;
 
+import org.apache.commons.lang3.math.NumberUtils;
+import org.apache.commons.lang3.StringUtils;
+import java.util.Optional;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.testbed.run.LockedDirectory;
@@ -41,7 +44,22 @@ public record DataLayout(
 
   /** Returns the identity of the first replica of {@code shard}. */
   ReplicaIdentity createIdentity(int shard) {
-    return new ReplicaIdentity(shard, 0, storeShards, replicas, new Inventory(trains, days, seats));
+    return createIdentity(shard, 0);
+  }
+
+  /** Returns the identity of {@code replicaName}, such as {@code store-2-0}, if it is in range. */
+  Optional<ReplicaIdentity> findIdentity(String replicaName) {
+    String[] parts = StringUtils.split(replicaName, '-');
+    int shard = NumberUtils.toInt(parts[1], storeShards);
+    int replica = NumberUtils.toInt(parts[2], replicas);
+    return shard < storeShards && replica < replicas
+        ? Optional.of(createIdentity(shard, replica))
+        : Optional.empty();
+  }
+
+  private ReplicaIdentity createIdentity(int shard, int replica) {
+    return new ReplicaIdentity(
+        shard, replica, storeShards, replicas, new Inventory(trains, days, seats));
   }
 
   String describeLayout() {

@@ -118,6 +118,27 @@ class BackupIT {
   }
 
   @Test
+  void keepsReplicasThatWereCopiedBesideAnInterruptedRestore() throws Exception {
+    Path original = copyBackup("original");
+    MarisolProcess up = startUp(original);
+    up.waitForOutput("Serving");
+    new BookingClient(original).bookSeats(BOOKING_COUNT, BOOKING_COUNT + 10);
+    up.getHandle().destroy();
+    up.waitForExit();
+    Path output = copyBackup("interrupted");
+    FileUtils.copyDirectory(original.resolve("data").toFile(), output.resolve("data").toFile());
+    Path marker = Files.createFile(output.resolve("data/restoring"));
+
+    up = startUp(output);
+    up.waitForOutput("which that restore did not write");
+    assertThat(up.waitForExit()).isEqualTo(2);
+
+    Files.delete(marker);
+    startUp(output).waitForOutput("Serving");
+    assertThat(new BookingClient(output).listMissingBookings(BOOKING_COUNT + 10)).isEmpty();
+  }
+
+  @Test
   void refusesInterruptedBackup() throws Exception {
     Path output = copyBackup("interrupted");
     Files.delete(output.resolve("ledger-backup/manifest.json"));

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.disk;
 
+import java.util.function.Consumer;
 import dev.marisol.runtime.Storage;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.HighWaterMark;
@@ -17,6 +18,7 @@ import java.util.List;
 public final class LedgerBackup {
   private static final int BOOKINGS_PER_WRITE = 16_384;
 
+  private final String fileName;
   private final RecordFile file;
 
   /** Opens the backup of the shard of {@code identity}, which need not exist yet. */
@@ -28,7 +30,8 @@ public final class LedgerBackup {
             identity.shardCount(),
             identity.replicaCount(),
             identity.inventory());
-    file = new RecordFile(storage, getFileName(identity), firstReplica, false);
+    fileName = getFileName(identity);
+    file = new RecordFile(storage, fileName, firstReplica, false);
   }
 
   /** Returns the id of a shard that is restored from a backup, made from {@code randomBits}. */
@@ -61,22 +64,14 @@ public final class LedgerBackup {
       throws IOException {
     LedgerCopy copy =
         new LedgerCopy(new RecordFile(destination, DataDirectory.LEDGER_NAME, identity, false));
-    String fileName = getFileName(identity);
-
-    try (InputStream input = source.openFile(fileName)) {
-      new LedgerBackup(destination, identity)
-          .file.readRecords(
-              input,
-              Long.MAX_VALUE,
-              (payload, prefix) -> copy.addBooking(BookingFormat.readBooking(payload)));
-    }
+    new LedgerBackup(destination, identity).readBookings(source, copy::addBooking);
     LedgerDigest digest = copy.finishFile();
     if (digest.bookingCount() != expected.bookingCount() || digest.hash() != expected.hash()) {
       throw new DataDirectoryException(
           "%s is missing, damaged or from another backup: it has %d valid bookings, expected %d"
-              .formatted(fileName, digest.bookingCount(), expected.bookingCount()));
+              .formatted(getFileName(identity), digest.bookingCount(), expected.bookingCount()));
     }
-    TermStart origin = new TermStart(1, 1, expected.shardId());
+    TermStart origin = createOrigin(expected);
     LogPosition position =
         new LogPosition(origin.term(), Math.max(origin.index(), digest.lastLogIndex()));
     RaftLogFile log = new RaftLogFile(DataDirectory.createLogFile(destination, identity));
@@ -85,8 +80,80 @@ public final class LedgerBackup {
     log.compact();
   }
 
+  /**
+   * Returns whether {@code destination} holds only what a complete or interrupted {@link
+   * #restoreReplica} with these arguments writes, so that another restore would lose nothing.
+   */
+  public static boolean hasOnlyRestoredData(
+      FileOpener source, Storage destination, ReplicaIdentity identity, HighWaterMark expected)
+      throws IOException {
+    try {
+      return hasOnlyRestoredLog(destination, identity, expected)
+          && hasOnlyRestoredBookings(source, destination, identity);
+    } catch (DataDirectoryException otherHeaderOrMissingBackup) {
+      return false;
+    }
+  }
+
+  private static boolean hasOnlyRestoredLog(
+      Storage destination, ReplicaIdentity identity, HighWaterMark expected) throws IOException {
+    RecordFile logFile = DataDirectory.createLogFile(destination, identity);
+    RaftLogFile log = new RaftLogFile(logFile);
+    return !logFile.hasBytes(1)
+        || (log.load()
+            && log.getEntries().isEmpty()
+            && log.getSnapshot().termStarts().equals(List.of(createOrigin(expected))));
+  }
+
+  /** Returns whether the ledger in {@code destination} is a prefix of the backup's. */
+  private static boolean hasOnlyRestoredBookings(
+      FileOpener source, Storage destination, ReplicaIdentity identity) throws IOException {
+    RecordFile ledger = new RecordFile(destination, DataDirectory.LEDGER_NAME, identity, false);
+    if (!ledger.hasBytes(1)) {
+      return true;
+    }
+    PrefixDigest stored = new PrefixDigest(Integer.MAX_VALUE);
+    boolean isIntact =
+        ledger.readRecords(
+            (payload, prefix) -> stored.addBooking(BookingFormat.readBooking(payload)));
+    PrefixDigest saved = new PrefixDigest(stored.digest.bookingCount());
+    new LedgerBackup(destination, identity).readBookings(source, saved::addBooking);
+    // A power loss can leave a step of the copy as zeros, which hold no booking.
+    return (isIntact || ledger.hasAmbiguousZeros()) && stored.digest.equals(saved.digest);
+  }
+
+  /** Passes the valid bookings of this backup's file in {@code source} to {@code consumer}. */
+  private void readBookings(FileOpener source, Consumer<SavedBooking> consumer) throws IOException {
+    try (InputStream input = source.openFile(fileName)) {
+      file.readRecords(
+          input,
+          Long.MAX_VALUE,
+          (payload, prefix) -> consumer.accept(BookingFormat.readBooking(payload)));
+    }
+  }
+
+  private static TermStart createOrigin(HighWaterMark mark) {
+    return new TermStart(1, 1, mark.shardId());
+  }
+
   private static String getFileName(ReplicaIdentity identity) {
     return "store-" + identity.shard() + ".log";
+  }
+
+  /** The digest of the first {@code maxCount} bookings of a sequence. */
+  private static final class PrefixDigest {
+    private final int maxCount;
+    private LedgerDigest digest = LedgerDigest.EMPTY;
+
+    PrefixDigest(int maxCount) {
+      this.maxCount = maxCount;
+    }
+
+    void addBooking(SavedBooking booking) {
+      if (digest.bookingCount() < maxCount) {
+        digest = digest.addBooking(booking);
+      }
+    }
   }
 
   /** A new {@code bookings.log}, which is written in steps to bound its memory. */
