@@ -25,7 +25,7 @@ A retry used to repeat the hop that had failed. A rider who had been sent to an 
 
 **I first made an exception** for a write that had been redirected to a GET, taking that for its result. A model tester redirected an order without a session to `/auth/start`, and from there to the login page.
 After the login only `/auth/start` was sent again, and 375 of 1,372 answered orders were never placed.
-Removing the exception was wrong too: while a receipt page failed for 3 s, 100 placed orders were posted 800 more times. So a 303 is trusted until a rejection follows it. A 302 is not, since it also leads to apology pages; the write is then repeated, as after a timeout.
+Removing the exception was wrong too: while a receipt page failed for 3 s, 100 placed orders were posted 800 more times. So a 303 is trusted until a rejection follows it. A 302 also leads to apology pages, so it is [trusted only for known targets](write-repeated-after-302.md).
 One order in a run was still lost: another journey of its client had logged in between two hops, so `/auth/start` led to the home page. A chain of redirects now keeps the login with which it began.
 
 ## A token that is rejected without a 401

@@ -32,6 +32,7 @@ public final class ServiceSession {
       ServiceSpec service,
       @Nullable RequestTemplate login,
       String loginPageQuery,
+      ResultPages resultPages,
       LongSupplier idSupplier,
       LongSupplier nanoClock) {
     /** {@code templates} are those of {@code service}. */
@@ -47,6 +48,7 @@ public final class ServiceSession {
               .findFirst()
               .orElse(null),
           findLoginPageQuery(service),
+          new ResultPages(),
           idSupplier,
           nanoClock);
     }

@@ -80,10 +80,14 @@ public final class ServiceStep implements Message {
 
   /**
    * Where a retry begins: at {@link #start}, since the target of a redirect may be an error page
-   * whose later success would not show that a write has taken effect. Only a 303 says that it is
-   * the write's result, and then the write is not repeated unless a rejection follows.
+   * whose later success would not show that a write has taken effect. It is the write's result
+   * after a 303, or after a 302 to one of the {@link ResultPages}. The write is then not repeated
+   * unless a rejection follows.
    */
   private Exchange retryStart;
+
+  /** The target of the 302 that the write has got in the latest attempt, if any. */
+  private @Nullable String writeRedirectTarget;
 
   private Exchange current;
 
@@ -121,6 +125,7 @@ public final class ServiceStep implements Message {
 
   void startAttempt() {
     earlierResponses.clear();
+    writeRedirectTarget = null;
     current = retryStart;
     if (login != null) {
       login = session.hasNewerLogin() ? null : new Exchange(login.template(), login.id());
@@ -202,6 +207,7 @@ public final class ServiceStep implements Message {
       followRedirect(reply.response().statusCode(), details.redirect());
     } else if (details.needsLogin()) {
       rejectionCount++;
+      writeRedirectTarget = null;
       retryStart = start;
       current = start;
       if (!session.hasNewerLogin()) {
@@ -211,6 +217,9 @@ public final class ServiceStep implements Message {
     } else if (login != null) {
       login = null;
     } else {
+      if (writeRedirectTarget != null) {
+        session.getContext().resultPages().recordAnswer(getKind(), writeRedirectTarget);
+      }
       return false;
     }
     earlierResponses.add(reply.response());
@@ -234,10 +243,15 @@ public final class ServiceStep implements Message {
       return;
     }
     Exchange next = current.followRedirect(statusCode, redirect);
-    if (statusCode == HttpURLConnection.HTTP_SEE_OTHER
-        && next.isChangedToGet()
-        && !current.isChangedToGet()) {
-      retryStart = next;
+    if (next.isChangedToGet() && !current.isChangedToGet()) {
+      if (statusCode == HttpURLConnection.HTTP_SEE_OTHER) {
+        retryStart = next;
+      } else if (statusCode == HttpURLConnection.HTTP_MOVED_TEMP) {
+        writeRedirectTarget = redirect.target();
+        if (session.getContext().resultPages().isResultPage(getKind(), redirect.target())) {
+          retryStart = next;
+        }
+      }
     }
     current = next;
   }

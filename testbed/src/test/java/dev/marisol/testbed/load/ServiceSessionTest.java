@@ -269,6 +269,40 @@ class ServiceSessionTest {
     assertThat(sendRequest(PAY)).startsWith("POST /api/orders/h1");
   }
 
+  /** A 302 may lead to the write's result, or to an error page whose success would mean nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "302, /receipt, /receipt, /receipt, GET /receipt",
+    "302, /orders/a/receipt, /orders/b/receipt, /orders/c/receipt, GET /orders/c/receipt",
+    "302, /?page=thanks&id=1, /?page=thanks&id=2, /?page=thanks&id=3, GET /?page=thanks&id=3",
+    "302, /?page=thanks&id=1, /?page=thanks&id=2, /?page=busy&id=3, POST /api/orders/h3?copy=h3",
+    "302, /receipt, /receipt, /maintenance, POST /api/orders/h3?copy=h3",
+    "302, /receipt/1, /receipt/2, /receipt, POST /api/orders/h3?copy=h3",
+    "301, /receipt, /receipt, /receipt, POST /api/orders/h3?copy=h3",
+    "307, /receipt, /receipt, /receipt, POST /api/orders/h3?copy=h3"
+  })
+  void repeatsNoWriteWhose302LedToItsUsualResultPage(
+      int statusCode, String first, String second, String failing, String expectedRetry)
+      throws IOException {
+    holdSeat("h1");
+    answerLogin("t");
+    for (String location : List.of(first, second)) {
+      sendRequest(PAY);
+      sendResponse(statusCode, "", "location: " + location);
+      sendRequest(PAY);
+      assertThat(sendResponse(200, "")).isEqualTo(Result.ADVANCE);
+      openSession(CLIENT_ID);
+      holdSeat("h3");
+    }
+
+    sendRequest(PAY);
+    sendResponse(statusCode, "", "location: " + failing);
+    sendRequest(PAY);
+    sendResponse(503, "");
+
+    assertThat(sendRequest(PAY)).isEqualTo(expectedRetry);
+  }
+
   @Test
   void keepsItsLoginThroughRedirectsWhileAnotherJourneyRenewsIt() throws IOException {
     holdSeat("h1");
