@@ -72,7 +72,7 @@ A model tester who read these changes found three regressions, and another an ol
 | An admitted `runCall` made a `GET`'s cache misses unsheddable, so 40% of its hits were shed | The calls of a `GET` or `HEAD` are no effects | 4.6% |
 | Found on 0.5.0: a shed dropped the cookie of a session whose id a login had rotated, and 142 of 142 carts were lost | Filters outside the `CompletionFilter` may still add headers | 0 of 157 |
 
-As `POST`s, such misses still cost their route 46% of its hits. After its call a miss must not be shed, and before it starts it looks like a hit.
+As `POST`s, such misses still cost their route 46% of its hits. After its call a miss must not be shed, and before it starts it looks like a hit. It is now [shed at that call](shed-at-the-first-call.md).
 
 The first two still lose more than 0.5.0, probably at the onset: requests that start before the gate has proved its limit cannot expire in its queue any more.
 Refusing by the predicted wait also while the limit is unproven gave the first 275 in three runs, but in a simulation it shed 34 and 82 requests of a service that was merely slower. It was not kept.

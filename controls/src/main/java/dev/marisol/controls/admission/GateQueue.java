@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +62,7 @@ final class GateQueue {
   private static final long UPDATE_PERIOD_NANOS = 10_000_000;
 
   final Scheduler scheduler;
+  final InnerGateChecks innerChecks;
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
   private final QueueDelayLimit delayLimit;
@@ -78,10 +78,6 @@ final class GateQueue {
   private final List<RouteLoad> loads = new ArrayList<>();
   private final Set<RouteQueue> waitingRoutes = new LinkedHashSet<>();
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
-
-  /** By partition and inner gate. Used without the lock, since a check takes that of its gate. */
-  private final Map<String, Map<WorkerGate, InnerGateCheck>> innerChecks =
-      new ConcurrentHashMap<>();
 
   /** Tells the waiters that were decided under the lock. */
   private List<Runnable> notifications = new ArrayList<>();
@@ -108,6 +104,7 @@ final class GateQueue {
     this.delayLimit = settings.delayLimit();
     this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.scheduler = scheduler;
+    this.innerChecks = new InnerGateChecks(scheduler);
     long nowNanos = scheduler.nanoTime();
     this.estimator = bounds.isFixed() ? bounds::max : new AdaptiveLimit(bounds, loads, nowNanos);
     this.serverGuard = new ServerGuard(delayLimit, routes.values(), nowNanos);
@@ -150,29 +147,6 @@ final class GateQueue {
     } finally {
       unlockAndNotify();
     }
-  }
-
-  /** Records that the request of {@code permit} uses {@code innerGate}, which cannot shed it. */
-  void recordUnsheddableConnection(GatePermit permit, WorkerGate innerGate) {
-    String partition = permit.request.partition();
-    if (innerChecks.size() < MAX_ROUTE_COUNT || innerChecks.containsKey(partition)) {
-      long nowNanos = scheduler.nanoTime();
-      innerChecks
-          .computeIfAbsent(partition, unused -> new ConcurrentHashMap<>())
-          .computeIfAbsent(innerGate, gate -> new InnerGateCheck(gate, nowNanos))
-          .recordUnsheddableConnection(nowNanos);
-    }
-  }
-
-  /** Returns the refusal of an inner gate that the route of {@code request} must ask, or null. */
-  @Nullable Permit findInnerRefusal(AdmissionRequest request) {
-    for (InnerGateCheck check : innerChecks.getOrDefault(request.partition(), Map.of()).values()) {
-      Permit refusal = check.findRefusal(request.context(), scheduler.nanoTime());
-      if (refusal != null) {
-        return refusal;
-      }
-    }
-    return null;
   }
 
   /** Returns the refusal that {@code request} would get now, and counts it, or else null. */

@@ -85,7 +85,7 @@ public final class GatedDataSource implements DataSource {
     return record.hasConnection(gate)
         ? gate.acquire(UNSHEDDABLE_CONTEXT)
         : gate.acquireUnsheddable(
-            context.priority().isCritical() ? UNSHEDDABLE_CONTEXT : UNSHEDDABLE_FIRST_CONTEXT);
+            context.priority().isCritical() ? UNSHEDDABLE_CONTEXT : UNSHEDDABLE_FIRST_CONTEXT, record.getFirstCallGate());
   }
 
   @Override

@@ -77,6 +77,7 @@ public final class ShedRecord {
   /** Why a call or a cache read was last refused, if the handler has not cleared that. */
   private volatile @Nullable ShedReason thrownReason;
 
+  private volatile @Nullable WorkerGate firstCallGate;
   private volatile boolean isReadOnly;
   private int workerCount;
 
@@ -280,9 +281,26 @@ public final class ShedRecord {
     }
   }
 
-  /** Records a call under {@code permit}, or discards that and throws if the request is shed. */
-  void admitCallOrThrow(Permit permit) {
+  /** Returns whether a call would now end the time in which a connection can shed the request. */
+  boolean isCallFirstEffect() {
+    return !isReadOnly && isSheddable();
+  }
+
+  /** Returns the gate of the call that ended that time, or null if none did. */
+  @Nullable WorkerGate getFirstCallGate() {
+    return firstCallGate;
+  }
+
+  /**
+   * Records a call under {@code permit} of {@code gate}, or discards that permit and throws if the
+   * request is shed.
+   */
+  void admitCallOrThrow(Permit permit, WorkerGate gate) {
+    boolean isFirstEffect = isCallFirstEffect();
     discardIfShed(permit, isReadOnly ? this::checkNotShed : this::recordEffectOrThrow);
+    if (isFirstEffect) {
+      firstCallGate = gate;
+    }
   }
 
   /** As {@link #admitCallOrThrow}, for a connection behind {@code gate}. */

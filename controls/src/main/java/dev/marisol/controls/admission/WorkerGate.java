@@ -116,18 +116,28 @@ public final class WorkerGate implements AdmissionStatistics {
    * As {@link #acquire(RequestContext)}, for the first permit of a request that this gate can no
    * longer shed. The adapter's gate must limit such requests instead. So its permit keeps running,
    * and its route learns to {@linkplain InnerGateCheck ask this gate first}.
+   *
+   * @param callGate the gate of the call before which the request could last be shed, if any
    */
-  Permit acquireUnsheddable(RequestContext context) throws InterruptedException {
-    Permit permit;
-    try (RequestContext.Scope unused = CurrentPermit.lendFromInlineSubmitters()) {
-      permit = awaitDecision(acquireAsync(context));
+  Permit acquireUnsheddable(RequestContext context, @Nullable WorkerGate callGate)
+      throws InterruptedException {
+    GatePermit outer = findOuterPermit();
+    try (RequestContext.Scope unused = CurrentPermit.lendFromInlineSubmitters();
+        RequestContext.Scope unusedWait =
+            outer == null
+                ? () -> {}
+                : outer.queue.innerChecks.beginUnsheddableWait(outer.request, callGate, this)) {
+      return awaitDecision(acquireAsync(context));
     }
-    if (CurrentPermit.getAttached() instanceof GatePermit outer
-        && outer.queue != queue
-        && !outer.isReleased) {
-      outer.queue.recordUnsheddableConnection(outer, this);
-    }
-    return permit;
+  }
+
+  /** Returns the open permit of another gate that an adapter has attached to this request. */
+  private @Nullable GatePermit findOuterPermit() {
+    return CurrentPermit.getAttached() instanceof GatePermit outer
+            && outer.queue != queue
+            && !outer.isReleased
+        ? outer
+        : null;
   }
 
   /** Returns the refusal that a request would get now, or null. It takes no slot. */
@@ -181,7 +191,7 @@ public final class WorkerGate implements AdmissionStatistics {
       AdmissionRequest request, CurrentPermit.@Nullable Task submitter, boolean mayWait) {
     return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
       case ENFORCE -> {
-        Permit refusal = queue.findInnerRefusal(request);
+        Permit refusal = queue.innerChecks.findRefusal(request, /* callGate= */ null);
         yield refusal != null ? refusal : queue.submitRequest(request, submitter, mayWait);
       }
       case OBSERVE_ONLY -> queue.observeRequest(request);
@@ -193,15 +203,19 @@ public final class WorkerGate implements AdmissionStatistics {
    * Runs {@code call} under a permit for the current {@link RequestContext}. The call counts as a
    * failure if the class name of its exception, or of a cause, ends in {@code TimeoutException}.
    * Once a call has started, the current request is no longer answered as shed, unless it is
-   * {@linkplain ShedRecord#markReadOnly read-only}.
+   * {@linkplain ShedRecord#markReadOnly read-only}. So the call is also refused if it usually
+   * precedes a query of a {@link GatedDataSource} that would now refuse the request.
    *
    * @throws ShedException if refused, in which case {@code call} did not run
    */
   public <T, E extends Exception> T runCall(Call<T, E> call) throws E, InterruptedException {
-    Permit permit = acquireOrThrow();
     ShedRecord record = ShedRecord.getCurrent();
+    if (record != null && record.isCallFirstEffect()) {
+      checkInnerGates();
+    }
+    Permit permit = acquireOrThrow();
     if (record != null) {
-      record.admitCallOrThrow(permit);
+      record.admitCallOrThrow(permit, this);
     }
     try {
       return call.call();
@@ -218,12 +232,28 @@ public final class WorkerGate implements AdmissionStatistics {
 
   Permit acquireOrThrow() throws InterruptedException {
     Permit permit = acquire(RequestContext.getCurrent());
+    throwIfRefused(permit);
+    CurrentPermit.recordPermit(permit);
+    return permit;
+  }
+
+  /** Throws if a pool that usually follows a call through this gate would refuse the request. */
+  private void checkInnerGates() {
+    GatePermit outer = findOuterPermit();
+    Permit refusal =
+        outer == null || mode != Mode.ENFORCE
+            ? null
+            : outer.queue.innerChecks.findRefusal(outer.request, this);
+    if (refusal != null) {
+      throwIfRefused(refusal);
+    }
+  }
+
+  private static void throwIfRefused(Permit permit) {
     ShedReason reason = permit.getShedReason();
     if (reason != null) {
       throw ShedRecord.noteException(new ShedException(reason));
     }
-    CurrentPermit.recordPermit(permit);
-    return permit;
   }
 
   /**

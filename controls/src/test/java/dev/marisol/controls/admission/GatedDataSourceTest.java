@@ -216,6 +216,41 @@ class GatedDataSourceTest {
     assertThat(httpGate.acquire(export).isGranted()).isTrue();
   }
 
+  /** Every {@code period}th request is a cache miss, which makes a call and then a query. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void requestThatQueriesAfterACallIsShedAtThatCall(int period) throws Exception {
+    ManualClock clock = new ManualClock();
+    WorkerGate httpGate = WorkerGate.builder().scheduler(clock).build();
+    WorkerGate partnerGate = new WorkerGate(1);
+    WorkerGate poolGate =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).scheduler(clock).build();
+    DataSource gated = new GatedDataSource(database, poolGate);
+    AdmissionRequest search =
+        new AdmissionRequest(RequestContext.DEFAULT.withPriority(Priority.BACKGROUND), "search", 0);
+    for (int index = 1; index <= 20 * period; index++) {
+      try (Permit permit = httpGate.acquire(search);
+          RequestContext.Scope unused = CurrentPermit.attach(permit);
+          RequestContext.Scope unusedRecord = ShedRecord.attach(new ShedRecord())) {
+        if (index % period == 0) {
+          partnerGate.runCall(() -> "fare");
+          gated.getConnection().close();
+        }
+      }
+    }
+    var unusedHolder = poolGate.acquireAsync(RequestContext.DEFAULT);
+
+    ShedRecord record = new ShedRecord();
+    try (Permit permit = httpGate.acquire(search);
+        RequestContext.Scope unused = CurrentPermit.attach(permit);
+        RequestContext.Scope unusedRecord = ShedRecord.attach(record)) {
+      assertThat(permit.isGranted()).as("a hit starts").isTrue();
+      assertThatThrownBy(() -> partnerGate.runCall(() -> "fare")).isInstanceOf(ShedException.class);
+      assertThat(record.isExecuted()).isFalse();
+      assertThat(new WorkerGate(1).runCall(() -> "another partner")).isNotEmpty();
+    }
+  }
+
   @Test
   void criticalRequestOvertakesAFirstConnectionThatCannotBeShed() throws Exception {
     ManualClock clock = new ManualClock();

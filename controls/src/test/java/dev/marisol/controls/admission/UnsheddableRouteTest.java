@@ -106,9 +106,6 @@ class UnsheddableRouteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Before it starts, a cache hit looks like a miss that could not be shed later",
-      withExceptions = AssertionError.class)
   void routeWithFewUnsheddableMissesKeepsItsHits() {
     WorkerGate fullGate = new WorkerGate(1);
     var unused = fullGate.acquireAsync(RequestContext.DEFAULT);
