@@ -45,4 +45,4 @@ One ordinary upload every 1.5 s thus hung a server with 8 threads from the ninth
 Now only a response that is known to be early keeps its connection, and past the cap such connections return to the pool.
 
 **Still open.** If the body's last byte was sent before the response came, nothing shows whether the server has read it. Keeping all such connections is the hang above, so they are closed when idle, like any other.
-That loses the body only in a server that discards unread input at a FIN, and reads it over 0.75 s after its response. `UpstreamConnectionsTest` has the expected failure.
+That loses the body only in a server that discards unread input at a FIN, reads it over 0.75 s after its response, and [announces no close of its own](proxy-closed-before-the-body-was-read.md). `UpstreamConnectionsTest` has the expected failure.

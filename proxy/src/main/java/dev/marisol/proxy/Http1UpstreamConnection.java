@@ -1,5 +1,6 @@
 package dev.marisol.proxy;
 
+import io.netty.util.AsciiString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,7 +48,11 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
   /** Whether the response has ended, and the connection stays open only to send the request. */
   private boolean isResponseComplete;
 
-  /** Whether the last response ended before its request's body did. */
+  /**
+   * Whether the close is left to the server, which may not have read the last request's body. That
+   * holds if the response ended before that body did, or if the server has announced its close.
+   * Other connections are closed, since an idle one may hold a thread of the server indefinitely.
+   */
   private boolean mayHaveUnreadBody;
 
   private boolean isOutputClosed;
@@ -288,12 +293,18 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
       return;
     }
     isKeptAlive = HttpUtil.isKeepAlive(head);
+    mayHaveUnreadBody = writtenBodyBytes > 0 && (!isKeptAlive || statesIdleTimeout(headers));
     HopHeaders.removeAll(headers);
     if (Responses.isBodiless(head, isHeadRequest)) {
       bodilessHead = head;
     } else {
       current.onHead(head, /* isLast= */ false);
     }
+  }
+
+  private static boolean statesIdleTimeout(HttpHeaders headers) {
+    String parameters = headers.get("keep-alive");
+    return parameters != null && AsciiString.containsIgnoreCase(parameters, "timeout=");
   }
 
   private void readContent(HttpContent content, UpstreamListener current) {
@@ -326,8 +337,10 @@ final class Http1UpstreamConnection extends ChannelInboundHandlerAdapter impleme
     }
     if (isReusable()) {
       beginReturn();
-    } else {
+    } else if (hasFailed || isOutputClosed || pool.hasManyLingeringConnections()) {
       abort();
+    } else {
+      retire();
     }
   }
 

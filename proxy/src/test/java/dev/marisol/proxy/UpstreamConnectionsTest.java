@@ -232,16 +232,26 @@ class UpstreamConnectionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Keep-Alive: timeout=5", "Connection: close"})
+  void leavesTheCloseAfterAnUploadToAServerThatAnnouncesIt(String header) throws Exception {
+    assertOpenUntilBodyIsRead(header + "\n");
+  }
+
   @Test
   @ExpectedToFail("A response that follows the body's last byte does not show whether it was read")
   void keepsAConnectionWhoseBodyIsUnreadAlthoughItWasSentBeforeTheResponse() throws Exception {
+    assertOpenUntilBodyIsRead("");
+  }
+
+  private void assertOpenUntilBodyIsRead(String headerLines) throws Exception {
     TestUpstream upstream = fixture.createUpstream();
     String write = "POST / HTTP/1.1\nHost: shop\nContent-Length: 4\n\nseat";
     RawConnection client =
         fixture.connect(fixture.startProxy(options -> {}, upstream.getAddress())).writeLines(write);
     RawConnection server = upstream.accept();
     RawConnection.Head request = server.readHead();
-    server.writeOk("");
+    server.writeLines("HTTP/1.1 200 OK\nContent-Length: 0\n" + headerLines + "\n");
     client.readStatus();
     Thread.sleep(1500);
     client.writeLines(write);
