@@ -85,7 +85,8 @@ public final class GatedDataSource implements DataSource {
     return record.hasConnection(gate)
         ? gate.acquire(UNSHEDDABLE_CONTEXT)
         : gate.acquireUnsheddable(
-            context.priority().isCritical() ? UNSHEDDABLE_CONTEXT : UNSHEDDABLE_FIRST_CONTEXT, record.getFirstCallGate());
+            context.priority().isCritical() ? UNSHEDDABLE_CONTEXT : UNSHEDDABLE_FIRST_CONTEXT,
+            record.getFirstCallGate());
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.marisol.testbed.up;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.marisol.runtime.file.DurableFiles;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.services.settings.Tier;
@@ -22,6 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.Validate;

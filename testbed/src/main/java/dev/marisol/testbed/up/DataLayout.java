@@ -1,13 +1,13 @@
 package dev.marisol.testbed.up;
 
-import org.apache.commons.lang3.math.NumberUtils;
-import org.apache.commons.lang3.StringUtils;
-import java.util.Optional;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
+import java.util.Optional;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Validate;
+import org.apache.commons.lang3.math.NumberUtils;
 
 /** The scenario values that give the stored bookings their meaning. */
 public record DataLayout(

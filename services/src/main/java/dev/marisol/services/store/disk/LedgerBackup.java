@@ -1,6 +1,5 @@
 package dev.marisol.services.store.disk;
 
-import java.util.function.Consumer;
 import dev.marisol.runtime.Storage;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.HighWaterMark;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The backup of one shard: a file with the records of a {@code bookings.log}, and the header of the
