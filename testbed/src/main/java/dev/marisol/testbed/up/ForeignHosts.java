@@ -63,9 +63,8 @@ final class ForeignHosts {
                     .formatted(localHost, entry.getKey(), entry.getValue().decision().shard()));
   }
 
-  /** Returns whether most of {@code hostCount} hosts have run since a later restore. */
-  boolean hasMajorityWithRestore(int hostCount) {
-    return 2 * countLaterRestores() > hostCount;
+  Set<Integer> listHosts() {
+    return Set.copyOf(contradictionsByHost.keySet());
   }
 
   private long countLaterRestores() {

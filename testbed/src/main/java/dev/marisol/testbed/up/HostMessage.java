@@ -36,19 +36,27 @@ sealed interface HostMessage {
    * Asks for a {@link Report}. A host joins by naming itself among {@code addedHosts}.
    *
    * @param marks the sender's, which show whether it is of the receiver's chain
+   * @param settingsHash of the sender's scenario and controls. A host with others replies with
+   *     {@link OtherSettings}, and takes nothing from the request
    */
-  record GetReport(List<String> addedHosts, ChainMarks marks) implements HostMessage {
+  record GetReport(List<String> addedHosts, ChainMarks marks, int settingsHash)
+      implements HostMessage {
     public GetReport {
       requireNonNull(marks, "marks");
       addedHosts = List.copyOf(addedHosts);
     }
   }
 
+  /** The reply of a host that was started with another scenario or other controls. */
+  record OtherSettings(boolean isServing) implements HostMessage {}
+
   /**
    * The state of a host.
    *
    * @param nodes those that have a process
    * @param nodesWithFiles the replicas whose directories held files when the host started
+   * @param unusedReplicas while the host starts, those that have files on it, but run elsewhere
+   * @param agreeingHosts the other hosts that reply to it with its history and all its restores
    * @param marks see {@link KnownMarks#getSharedMarks}
    * @param observedMarks those that its replicas have reported since it started
    * @param confirmedShards see {@link ReportFilter}
@@ -65,6 +73,8 @@ sealed interface HostMessage {
       NodeStates states,
       Controls controls,
       Set<Integer> nodesWithFiles,
+      Set<Integer> unusedReplicas,
+      Set<Integer> agreeingHosts,
       ChainMarks marks,
       ChainMarks observedMarks,
       Set<Integer> confirmedShards,
@@ -81,6 +91,8 @@ sealed interface HostMessage {
       tiers = List.copyOf(tiers);
       addedHosts = List.copyOf(addedHosts);
       nodesWithFiles = Set.copyOf(nodesWithFiles);
+      unusedReplicas = Set.copyOf(unusedReplicas);
+      agreeingHosts = Set.copyOf(agreeingHosts);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       confirmedShards = Set.copyOf(confirmedShards);
       requireNonNull(states, "states");
@@ -97,6 +109,10 @@ sealed interface HostMessage {
       controls.checkBounds(hosts, hostsByNode);
       load.checkBounds(hosts, hostsByNode);
       tiers.forEach(tier -> checkRange("version", tier.version(), 0, Long.MAX_VALUE / 2));
+      unusedReplicas.forEach(node -> checkRange("unused replica", node, 0, hostsByNode.size() - 1));
+      agreeingHosts.forEach(
+          other ->
+              checkRange("agreeing host", other, 0, hosts.originalCount() + addedHosts.size() - 1));
       int metricCount = Metric.values().length;
       for (int node :
           Stream.of(

@@ -34,6 +34,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -108,6 +109,7 @@ public final class InteractiveCluster {
     try (PortLease ports = new PortLease()) {
       Topology topology = scenario.topology();
       MembershipFile saved = MembershipFile.readFile(path);
+      int listedAddedCount = hosts == null ? 0 : hosts.listAddedEntries().size();
       hosts = hosts == null ? null : mergeSavedHosts(hosts, saved);
       ClusterLayout layout =
           hosts == null
@@ -122,7 +124,8 @@ public final class InteractiveCluster {
         MarkFile markFile = new MarkFile(data, group, out);
         cluster.setMarkRecorder(markFile);
         RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
-        LiveMembership membership = new LiveMembership(topology, hosts, saved, group, out);
+        LiveMembership membership =
+            new LiveMembership(topology, hosts, listedAddedCount, saved, group, out);
         membership.addHostListener(
             newHosts -> {
               hosts = newHosts;
@@ -179,7 +182,8 @@ public final class InteractiveCluster {
                 layout,
                 group,
                 cluster,
-                data.listNodesWithFiles(topology, layout.listLocalNodes()),
+                data,
+                Objects.hash(controls.name(), scenario.yaml()),
                 markFile,
                 repairs);
     FaultInjector injector =
@@ -219,7 +223,7 @@ public final class InteractiveCluster {
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
-    new StartCheck(topology, layout, group, data, markFile.getKnownMarks(), otherHosts)
+    new StartCheck(topology, layout, group, data, markFile.getKnownMarks(), otherHosts, out)
         .requireOwnData(STARTUP_TIMEOUT);
     data.prepareStart(topology, layout.listLocalNodes());
     markFile.startSaving(cluster::sendMarks);

@@ -36,15 +36,20 @@ final class LiveMembership {
 
   private final RetryingWriter file;
 
+  /** The number of entries of {@code --added-hosts}. */
+  private final int listedAddedCount;
+
   /** {@code hosts} must include those of {@code saved}. */
   LiveMembership(
       Topology topology,
       @Nullable HostList hosts,
+      int listedAddedCount,
       MembershipFile saved,
       ProcessGroup group,
       PrintWriter out) {
     this.topology = topology;
     this.hosts = hosts;
+    this.listedAddedCount = listedAddedCount;
     this.group = group;
     this.out = out;
     file =
@@ -62,6 +67,11 @@ final class LiveMembership {
 
   int countHosts() {
     return hosts == null ? 1 : hosts.names().size();
+  }
+
+  /** Returns the added hosts that the operator has named, without those that only a file has. */
+  List<String> listNamedEntries() {
+    return getHosts().listAddedEntries().subList(0, listedAddedCount);
   }
 
   /** Passes {@code listener} each longer list of hosts. */
@@ -101,7 +111,7 @@ final class LiveMembership {
                     changes.stream()
                         .filter(other -> other.tier() == own.tier())
                         .allMatch(own::isNewerThan)),
-        !addedEntries.containsAll(getHosts().listAddedEntries()));
+        getHosts().listAddedEntries().size() > Math.max(listedAddedCount, addedEntries.size()));
   }
 
   Optional<TierRanges> findChange(Tier tier) {

@@ -44,10 +44,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class NetworkedHosts implements OtherHosts {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   /** A report is used for a decision only this long after it was asked for. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final String NO_REPLY =
+      "does not reply: it is not running, or has another MARISOL_TOKEN or --hosts";
+  private static final String OTHER_SETTINGS =
+      "was started with another scenario or other --controls. If it was started on a backup without"
+          + " a scenario, every host needs a copy of that backup in its --output";
+  private static final String OTHER_HISTORY =
+      "has the directory of another chain, or of a copy that ran apart after a restore";
+  private static final String LATER_RESTORE =
+      "has run since a restore that this host lacks. That counts once most hosts have it, so start"
+          + " the others";
+  private static final String EARLIER_RESTORE =
+      "lacks a restore that this host has. It takes that once most hosts have it, so start the others";
 
   /** A report that was made after {@code requestNanos}, however long it was then under way. */
   private record ReceivedReport(Report report, long requestNanos) {}
@@ -56,6 +69,8 @@ final class NetworkedHosts implements OtherHosts {
   private final Topology topology;
   private final ClusterLayout layout;
   private final ProcessGroup group;
+  private final ClusterData data;
+  private final int settingsHash;
   private final Set<Integer> nodesWithFiles;
   private final ProcessCluster cluster;
   private final MarkFile markFile;
@@ -65,9 +80,16 @@ final class NetworkedHosts implements OtherHosts {
   private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
   private final JoinOrder joinOrder;
+
+  /** The host of each node before any repair. */
+  private final List<Integer> originalHosts;
+
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
+
+  /** Why the latest reply of each host did not count. */
+  private final Map<Integer, String> rejectionsByHost = new HashMap<>();
 
   private @Nullable String hostConflict;
 
@@ -80,7 +102,8 @@ final class NetworkedHosts implements OtherHosts {
       ClusterLayout layout,
       ProcessGroup group,
       ProcessCluster cluster,
-      Set<Integer> nodesWithFiles,
+      ClusterData data,
+      int settingsHash,
       MarkFile markFile,
       RepairCoordinator repairs) {
     this.repairs = repairs;
@@ -89,19 +112,21 @@ final class NetworkedHosts implements OtherHosts {
     foreignHosts = new ForeignHosts(layout.hostIndex());
     marks = markFile.getKnownMarks();
     filter = new ReportFilter(topology, marks.getMarks(), group.getLoop()::nanoTime);
-    this.nodesWithFiles = nodesWithFiles;
+    this.data = data;
+    this.settingsHash = settingsHash;
+    nodesWithFiles = data.listNodesWithFiles(topology, layout.listLocalNodes());
     this.membership = membership;
     HostList hosts = membership.getHosts();
     this.topology = topology;
     this.layout = layout;
     this.group = group;
     joinOrder = new JoinOrder(hosts, group.getLoop().nanoTime());
-    List<Integer> originalHosts = hosts.assignNodes(topology);
+    originalHosts = hosts.assignNodes(topology);
     links =
         new HostLinks<>(
             group.getLoop(),
             hosts,
-            layout.token(),
+            "up",
             HostMessage.class,
             message -> message.checkBounds(membership.getHosts(), originalHosts));
     membership.addHostListener(links::addHosts);
@@ -174,6 +199,18 @@ final class NetworkedHosts implements OtherHosts {
                 foreignHosts
                     .findRefusal(reportsByHost.keySet(), listReplicaHosts())
                     .filter(refusal -> !isChainServing && hasMarks()));
+  }
+
+  @Override
+  public List<String> describeAbsentHosts() {
+    return links.listOtherHosts().stream()
+        .filter(host -> !isReplying(host))
+        .map(host -> describeRejection(host, rejectionsByHost.getOrDefault(host, NO_REPLY)))
+        .toList();
+  }
+
+  private String describeRejection(int host, String reason) {
+    return membership.getHosts().describeHost(host) + " " + reason;
   }
 
   /** A host without marks is of no history yet, so it neither counts for one nor is refused. */
@@ -414,6 +451,13 @@ final class NetworkedHosts implements OtherHosts {
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
         nodesWithFiles.stream().filter(layout::isLocal).collect(Collectors.toSet()),
+        acceptsRequests
+            ? Set.of()
+            : Set.copyOf(data.listUnusedReplicas(topology, layout.listLocalNodes())),
+        listRecentReports().stream()
+            .filter(report -> !report.marks().lacksRestoreOf(marks.getMarks()))
+            .map(Report::host)
+            .collect(Collectors.toSet()),
         marks.getSharedMarks(),
         marks.getLocalObservedMarks(),
         filter.listConfirmedShards(),
@@ -457,9 +501,13 @@ final class NetworkedHosts implements OtherHosts {
     cluster.sendMarks();
   }
 
-  /** The leaders may yet refuse the directory of a host that starts, so it resizes no other. */
+  /** The directory of a host that starts may be a copy's, so it changes no serving chain. */
+  private boolean isSourceOfMembership(Report report) {
+    return report.isServing() || !(isChainServing || acceptsRequests);
+  }
+
   private void adoptState(ClusterConsole console, Report report) {
-    if (report.isServing() || !(isChainServing || acceptsRequests)) {
+    if (isSourceOfMembership(report)) {
       console.getScaling().adoptChanges(report.tiers());
     }
     if (acceptsRequests) {
@@ -470,21 +518,55 @@ final class NetworkedHosts implements OtherHosts {
 
   private CompletableFuture<Optional<Report>> requestReport(int host) {
     long requestNanos = group.getLoop().nanoTime();
+    // Hosts that start read the further entries from each other's reports.
+    List<String> addedEntries =
+        acceptsRequests ? membership.getHosts().listAddedEntries() : membership.listNamedEntries();
     return links
         .callHost(
             host,
             new HostMessage.GetReport(
-                joinOrder.selectEntries(
-                    membership.getHosts().listAddedEntries(), host, this::isReplying, requestNanos),
-                marks.getSharedMarks()),
+                joinOrder.selectEntries(addedEntries, host, this::isReplying, requestNanos),
+                marks.getSharedMarks(),
+                settingsHash),
             REPORT_TIMEOUT)
-        .thenApply(
-            reply ->
-                reply.orElse(null) instanceof Report report
-                        && report.host() == host
-                        && tryAcceptReport(report, requestNanos)
-                    ? Optional.of(report)
-                    : Optional.empty());
+        .thenApply(reply -> receiveReply(host, reply.orElse(null), requestNanos));
+  }
+
+  private Optional<Report> receiveReply(int host, @Nullable HostMessage reply, long requestNanos) {
+    rejectionsByHost.remove(host);
+    if (reply instanceof HostMessage.OtherSettings other) {
+      rejectionsByHost.put(host, OTHER_SETTINGS);
+      // A host with marks waits, since the others may yet be restarted with its settings.
+      if (other.isServing() && !hasMarks()) {
+        hostConflict = describeRejection(host, OTHER_SETTINGS);
+      }
+    }
+    return reply instanceof Report report
+            && report.host() == host
+            && tryAcceptReport(report, requestNanos)
+        ? Optional.of(report)
+        : Optional.empty();
+  }
+
+  /** Returns whether {@code report} has a restore that this starting host lacks, and must take. */
+  private boolean hasRestoreQuorum(Report report) {
+    if (acceptsRequests || !ReportFilter.hasRunSinceRestore(report.marks(), marks.getMarks())) {
+      return false;
+    }
+    Set<Integer> hosts = new TreeSet<>(report.agreeingHosts());
+    hosts.add(report.host());
+    hosts.remove(layout.hostIndex());
+    int originalCount = membership.getHosts().originalCount();
+    RestoreQuorum quorum =
+        new RestoreQuorum(
+            hosts,
+            Target.parse("store", topology).nodeIndexes().stream()
+                .map(node -> report.repairs().locations().getHost(node, originalHosts))
+                .collect(Collectors.toSet()),
+            Math.max(membership.countHosts(), originalCount + report.addedHosts().size()));
+    return hasMarks()
+        ? quorum.overridesMarks()
+        : quorum.admitsNewHost(layout.hostIndex(), foreignHosts.listHosts());
   }
 
   /** Every report enters here. One that is not accepted counts as no reply. */
@@ -495,15 +577,14 @@ final class NetworkedHosts implements OtherHosts {
                 report.marks(),
                 report.confirmedShards(),
                 report.repairs(),
-                report.isServing()
-                    || (!acceptsRequests
-                        && foreignHosts.hasMajorityWithRestore(
-                            membership.countHosts() - (hasMarks() ? 0 : 1)))),
+                report.isServing() || hasRestoreQuorum(report)),
             marks.getMarks(),
             repairs.getReport(),
             membership.compareWith(report.tiers(), report.addedHosts()));
     if (decision instanceof ReportFilter.Foreign foreign) {
       foreignHosts.addHost(report.host(), foreign, report.isServing());
+      rejectionsByHost.put(
+          report.host(), foreign.hasLaterRestore() ? LATER_RESTORE : OTHER_HISTORY);
       return false;
     }
     foreignHosts.removeHost(report.host());
@@ -513,6 +594,12 @@ final class NetworkedHosts implements OtherHosts {
     }
     markFile.adoptRestores(report.marks());
     if (!(decision instanceof ReportFilter.Accepted accepted)) {
+      rejectionsByHost.put(report.host(), EARLIER_RESTORE);
+      return false;
+    }
+    if (!isSourceOfMembership(report)
+        && report.addedHosts().size() > membership.getHosts().listAddedEntries().size()) {
+      // The sender either names those hosts in a request, or starts again without them.
       return false;
     }
     Optional<String> contradiction = membership.mergeAddedHosts(report.addedHosts());
@@ -531,6 +618,9 @@ final class NetworkedHosts implements OtherHosts {
   private CompletableFuture<HostMessage> handleMessage(
       ClusterConsole console, HostMessage message) {
     if (message instanceof HostMessage.GetReport request) {
+      if (request.settingsHash() != settingsHash) {
+        return CompletableFuture.completedFuture(new HostMessage.OtherSettings(acceptsRequests));
+      }
       // A host whose list or marks contradict this one's learns that from the report.
       if (ReportFilter.isOfSameHistory(marks.getMarks(), request.marks())) {
         membership.mergeAddedHosts(request.addedHosts());

@@ -30,6 +30,11 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /** Returns a line for each other host whose reports do not count now, with the reason. */
+  default List<String> describeAbsentHosts() {
+    return List.of();
+  }
+
   /**
    * Returns how the marks or added hosts in a report have contradicted this host's, if they have.
    */

@@ -27,10 +27,10 @@ import java.util.stream.Collectors;
  *       confirmed ones. So a {@code repairs.json} counts only for a shard without a leader, which
  *       may need it to start.
  *   <li>A restore under which a shard has already run may be that of a copy. It is taken only from
- *       a host that serves, or from most hosts.
+ *       a host that serves, or from a {@link RestoreQuorum}.
  *   <li>A host that knows more than the chain has the directory of a copy, or of the time before a
- *       restore. It must start again with the chain's state. So a serving chain takes no resize or
- *       retirement from a host that starts.
+ *       restore. It must start again with the chain's state. So a serving chain takes no resize,
+ *       retirement or saved added host from a host that starts.
  * </ul>
  */
 final class ReportFilter {
@@ -40,7 +40,8 @@ final class ReportFilter {
   /**
    * The parts of a {@link HostMessage.Report} that show its sender's history.
    *
-   * @param isOfRunningChain whether the sender serves, or most hosts share its restores
+   * @param isOfRunningChain whether the sender serves, or a quorum shares a restore that this host
+   *     lacks
    */
   record Claims(
       ChainMarks marks,
@@ -48,7 +49,7 @@ final class ReportFilter {
       RepairReport repairs,
       boolean isOfRunningChain) {}
 
-  /** What this host knows beyond a report. */
+  /** What this host knows beyond a report. The hosts of its {@code --added-hosts} do not count. */
   record LaterMembership(boolean hasResize, boolean hasAddedHost) {}
 
   /** What to do with a report. */
@@ -88,7 +89,12 @@ final class ReportFilter {
   static boolean isOfSameHistory(ChainMarks marks, ChainMarks other) {
     return marks.findContradiction(other).isEmpty()
         && !other.lacksRestoreOf(marks)
-        && listShardsRunSinceRestore(other, marks).isEmpty();
+        && !hasRunSinceRestore(other, marks);
+  }
+
+  /** Returns whether a shard has run by {@code other}, under a restore that {@code marks} lack. */
+  static boolean hasRunSinceRestore(ChainMarks other, ChainMarks marks) {
+    return !listShardsRunSinceRestore(other, marks).isEmpty();
   }
 
   /** Records that {@code shard} has a serving leader, which {@code isLocal} puts on this host. */
@@ -147,7 +153,10 @@ final class ReportFilter {
             || (!missedShards.isEmpty()
                 && !marks.equals(ChainMarks.NONE)
                 && (hasLaterChange || later.hasAddedHost()))
-            || (joinsChain && hasLaterChange);
+            || (joinsChain
+                && (hasLaterChange
+                    // A later location may be on that host. A leader decides on such a location.
+                    || (later.hasAddedHost() && listShardsAhead(own, reported).isEmpty())));
     if (hasOtherHistory) {
       return new Superseded(
           repairs.replaceNodes(

@@ -114,6 +114,15 @@ class BackupIT {
 
       assertThat(new BookingClient(directory.resolve("0")).listMissingBookings(BOOKING_COUNT))
           .isEmpty();
+
+      // A replacement without the backup lacks its scenario.
+      processes.get(2).close();
+      MarisolProcess replacement =
+          MarisolProcess.startHost(
+              directory, 2, basePort, "up", "--output=" + directory.resolve("new"));
+      processes.add(replacement);
+      replacement.waitForOutput("every host needs a copy of that backup");
+      assertThat(replacement.waitForExit()).isEqualTo(2);
     }
   }
 

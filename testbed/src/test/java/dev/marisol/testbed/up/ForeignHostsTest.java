@@ -48,8 +48,6 @@ class ForeignHostsTest {
 
     hosts.addHost(1, LATER_RESTORE, false);
     assertThat(hosts.isOutnumberedByRestore(Set.of(), REPLICA_HOSTS)).isTrue();
-    assertThat(hosts.hasMajorityWithRestore(3)).isTrue();
-    assertThat(hosts.hasMajorityWithRestore(4)).isFalse();
     assertThat(hosts.findRefusal(Set.of(), REPLICA_HOSTS)).isEmpty();
   }
 }

@@ -45,6 +45,8 @@ class HostMessageTest {
             states,
             controls,
             Set.of(node.node()),
+            Set.of(0),
+            Set.of(2),
             marks,
             marks,
             Set.of(0),
@@ -62,7 +64,8 @@ class HostMessageTest {
             new HostMessage.Load(1, 200),
             100),
         new HostMessage.Load(1, 200),
-        new HostMessage.GetReport(List.of("d"), marks),
+        new HostMessage.GetReport(List.of("d"), marks, 7),
+        new HostMessage.OtherSettings(true),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), Map.of(2, 0), false));
   }

@@ -39,6 +39,7 @@ class OtherHistoriesIT {
       chain.getHost(0).runCommand(0, "restore");
       chain.launchHosts(0, 1, 2, 3);
       assertThat(chain.waitForRefusal(0)).contains("data/store-0-1 would not be served");
+      assertThat(chain.waitForRefusal(1)).contains("data/store-0-1 would not be served");
       chain.stopHosts(1, 2, 3);
 
       chain.loadImage("copy", 0, 1, 3);
@@ -111,16 +112,20 @@ class OtherHistoriesIT {
   }
 
   @Test
-  void hostOfAnotherChainChangesNoMembership() throws Exception {
+  void hostOfACopyOrOfAnotherChainChangesNoMembership() throws Exception {
     try (LoopbackChain chain = new LoopbackChain(root, 2, 1, 1)) {
       chain.startHosts(0, 1);
+      chain.stopHosts(1);
+      saveAddedHost();
+      chain.startHosts(1);
+      assertThat(chain.getProcess(1).readOutput()).contains("Starting again");
+      assertThat(chain.getHost(0).getStatus()).doesNotContain("host 2");
+
       chain.stopHosts(1);
       Path marksFile = root.resolve("1").resolve(ChainMarks.FILE_NAME);
       Files.writeString(
           marksFile, Files.readString(marksFile).replaceAll("(\"shard_id\" : )[0-9]+", "$11"));
-      JsonFiles.replaceFile(
-          root.resolve("1").resolve(MembershipFile.FILE_NAME),
-          new MembershipFile(1, List.of("127.0.0.9"), List.of()));
+      saveAddedHost();
 
       chain.launchHosts(1);
 
@@ -147,6 +152,12 @@ class OtherHistoriesIT {
 
       chain.waitForRefusal(0);
     }
+  }
+
+  private void saveAddedHost() throws IOException {
+    JsonFiles.replaceFile(
+        root.resolve("1").resolve(MembershipFile.FILE_NAME),
+        new MembershipFile(1, List.of("127.0.0.9"), List.of()));
   }
 
   private static int readMarkedCount(LoopbackChain chain, int host) throws IOException {

@@ -87,11 +87,13 @@ class ReportFilterTest {
     serving.filter.recordServing();
     Host resized = new Host(MARKS, RepairReport.NONE);
     resized.hasLaterResize = true;
+    Host extended = new Host(MARKS, RepairReport.NONE);
+    extended.hasSavedHost = true;
 
     serving.receiveReport(new Claims(MARKS, Set.of(), retired, false));
 
     assertThat(serving.repairs).isEqualTo(RepairReport.NONE);
-    for (Host starting : List.of(resized, new Host(MARKS, retired))) {
+    for (Host starting : List.of(resized, extended, new Host(MARKS, retired))) {
       assertThat(starting.receiveReport(serving.createClaims()))
           .isEqualTo(new Superseded(RepairReport.NONE));
     }
@@ -150,6 +152,7 @@ class ReportFilterTest {
   private final class Host {
     final ChainMarks marks;
     boolean hasLaterResize;
+    boolean hasSavedHost;
     ReportFilter filter;
     RepairReport repairs;
 
@@ -166,7 +169,10 @@ class ReportFilterTest {
     Decision receiveReport(Claims report) {
       Decision decision =
           filter.filterReport(
-              report, marks, repairs, new ReportFilter.LaterMembership(hasLaterResize, false));
+              report,
+              marks,
+              repairs,
+              new ReportFilter.LaterMembership(hasLaterResize, hasSavedHost));
       if (decision instanceof Accepted accepted) {
         repairs =
             repairs.withLocations(repairs.locations().mergeWith(accepted.repairs().locations()));
