@@ -219,6 +219,11 @@ final class HistoryAnalysis implements RiderHistoryVisitor, Mergeable {
   }
 
   @Override
+  public void prefetchJourneys(long[] journeyIds, int count) {
+    populations.prefetchJourneys(journeyIds, count);
+  }
+
+  @Override
   public void onSender(Sender next) throws HistoryFormatException {
     population = populations.resolveSender(next);
     sender = next;

@@ -3,6 +3,7 @@ package dev.marisol.checker.bound;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.summary.SummaryMerger;
+import dev.marisol.checker.traffic.KeyAccumulator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,7 +24,10 @@ public final class Arrivals {
   record ShardDemand(
       IntArrayList firstReads, IntArrayList uncommonFirstReads, IntArrayList bookings) {}
 
-  /** The arrivals of one key that can be classified only once all of them are known. */
+  /**
+   * The bookings and blocked reads of one key, which can be classified only once all its arrivals
+   * are known.
+   */
   private static final class KeyArrivals {
     final int shard;
     final LongArrayList bookings = new LongArrayList();
@@ -34,9 +38,6 @@ public final class Arrivals {
 
     /** Reads of an uncached key whose own query could not be answered in time. */
     final LongArrayList blockedReads = new LongArrayList();
-
-    long firstRequestNanos = NONE;
-    long firstOpenReadNanos = NONE;
 
     KeyArrivals(int shard) {
       this.shard = shard;
@@ -56,14 +57,22 @@ public final class Arrivals {
 
   private final LossBound chain;
   private final long timeoutNanos;
+  private final boolean limitsForwardedReads;
   private final Refills refills;
   private final Refills uncommonRefills;
   private final UncommonReads uncommonReads;
   private final Long2ObjectOpenHashMap<KeyArrivals> arrivalsByKey = new Long2ObjectOpenHashMap<>();
 
+  /**
+   * The first request of each uncached key, as the minimum of (2 * arrivalNanos + isNoOpenRead) *
+   * shardCount + shard. An open read is one whose own query can be answered in time.
+   */
+  private final KeyAccumulator firstRequests = new KeyAccumulator(Math::min);
+
   Arrivals(LossBound chain) {
     this.chain = chain;
     timeoutNanos = chain.run.riderTimeoutNanos();
+    limitsForwardedReads = chain.limitsForwardedReads();
     readCounts = new int[chain.bins.count()];
     uncommonReadCounts = new int[chain.bins.count()];
     refills = new Refills(chain.faults.listCompleteFlushes(chain.gatewayCaches), timeoutNanos);
@@ -82,33 +91,29 @@ public final class Arrivals {
   public void addRequest(Attempt first, boolean booking) {
     long arrivalNanos = first.arrivalNanos();
     long key = chain.getKey(first);
-    KeyArrivals keyArrivals = null;
-    Refills keyRefills = selectRefills(key);
-    if (keyRefills.hasFlushes() && !chain.isUncached(key)) {
-      keyRefills.addRequest(
-          key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
+    boolean isUncached = chain.isUncached(key);
+    if (hasFlushes() && !isUncached) {
+      selectRefills(key)
+          .addRequest(key, first, !booking && isAnswerableRead(first) && canForward(arrivalNanos));
     }
-    if (booking || chain.isUncached(key)) {
-      keyArrivals = addKeyArrival(key, first);
-      if (booking) {
-        (isStranded(first) ? keyArrivals.strandedBookings : keyArrivals.bookings).add(arrivalNanos);
-        return;
-      }
-    }
-    long deadlineNanos = arrivalNanos + timeoutNanos;
-    if (!isAnswerableRead(first)) {
+    boolean isOpenRead = false;
+    if (booking) {
+      KeyArrivals keyArrivals = getKeyArrivals(key, first);
+      (isStranded(first) ? keyArrivals.strandedBookings : keyArrivals.bookings).add(arrivalNanos);
+    } else if (!isAnswerableRead(first)) {
       unreachableReads++;
-    } else if (keyArrivals != null
-        && chain.routes.getQueryEnd(first.shard(), arrivalNanos) > deadlineNanos) {
-      keyArrivals.blockedReads.add(arrivalNanos);
+    } else if (isUncached
+        && chain.routes.getQueryEnd(first.shard(), arrivalNanos) > arrivalNanos + timeoutNanos) {
+      getKeyArrivals(key, first).blockedReads.add(arrivalNanos);
     } else {
+      isOpenRead = true;
       readCounts[chain.bins.getIndex(arrivalNanos)]++;
-      if (chain.isUncommon(key) && chain.limitsForwardedReads()) {
+      if (limitsForwardedReads && chain.isUncommon(key)) {
         uncommonReads.addRead(key, arrivalNanos, /* isDemand= */ true);
       }
-      if (keyArrivals != null) {
-        keyArrivals.firstOpenReadNanos = Math.min(keyArrivals.firstOpenReadNanos, arrivalNanos);
-      }
+    }
+    if (isUncached) {
+      addUncachedRequest(key, first, isOpenRead);
     }
   }
 
@@ -119,17 +124,20 @@ public final class Arrivals {
    */
   public void addDependentRequest(Attempt first, boolean booking) {
     long key = chain.getKey(first);
-    if (!chain.isUncached(key)) {
+    if (chain.isUncached(key)) {
+      addUncachedRequest(key, first, /* isOpenRead= */ false);
+    } else if (hasFlushes()) {
       selectRefills(key).addRequest(key, first, /* isAnswerableRead= */ false);
     }
-    if (!booking && chain.isUncommon(key) && chain.limitsForwardedReads()) {
+    if (booking) {
+      getKeyArrivals(key, first).dependentBookings.add(first.arrivalNanos());
+    } else if (limitsForwardedReads && chain.isUncommon(key)) {
       uncommonReads.addRead(key, first.arrivalNanos(), /* isDemand= */ false);
     }
-    if (booking) {
-      addKeyArrival(key, first).dependentBookings.add(first.arrivalNanos());
-    } else if (chain.isUncached(key)) {
-      addKeyArrival(key, first);
-    }
+  }
+
+  private boolean hasFlushes() {
+    return refills.hasFlushes() || uncommonRefills.hasFlushes();
   }
 
   /** One list of flushes serves each key, so that no read is counted twice. */
@@ -137,11 +145,13 @@ public final class Arrivals {
     return chain.isUncommon(key) && !refills.hasFlushes() ? uncommonRefills : refills;
   }
 
-  private KeyArrivals addKeyArrival(long key, Attempt first) {
-    KeyArrivals keyArrivals =
-        arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
-    keyArrivals.firstRequestNanos = Math.min(keyArrivals.firstRequestNanos, first.arrivalNanos());
-    return keyArrivals;
+  private KeyArrivals getKeyArrivals(long key, Attempt first) {
+    return arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
+  }
+
+  private void addUncachedRequest(long key, Attempt first, boolean isOpenRead) {
+    firstRequests.addValue(
+        key, (2 * first.arrivalNanos() + (isOpenRead ? 0 : 1)) * chain.shardCount + first.shard());
   }
 
   private boolean isAnswerableRead(Attempt first) {
@@ -166,10 +176,8 @@ public final class Arrivals {
 
   /** Classifies the remaining requests. All requests of a key are in one history. */
   public void finishHistory() {
-    for (KeyArrivals key : arrivalsByKey.values()) {
-      classifyReads(key);
-      classifyBookings(key);
-    }
+    firstRequests.drainEntries(this::classifyReads);
+    arrivalsByKey.values().forEach(this::classifyBookings);
     arrivalsByKey.clear();
     refills.drainReads(
         (shard, arrivalNanos) ->
@@ -215,17 +223,25 @@ public final class Arrivals {
                 > arrivalNanos + timeoutNanos;
   }
 
-  private void classifyReads(KeyArrivals key) {
-    long firstAnswerNanos = chain.routes.getQueryEnd(key.shard, key.firstRequestNanos);
-    for (long arrivalNanos : key.blockedReads) {
+  /** {@code firstRequest} is the value of {@code key} in {@link #firstRequests}. */
+  private void classifyReads(long key, long firstRequest) {
+    int shard = (int) (firstRequest % chain.shardCount);
+    boolean isOpenRead = firstRequest / chain.shardCount % 2 == 0;
+    long firstRequestNanos = firstRequest / chain.shardCount / 2;
+    if (isOpenRead) {
+      shards.get(shard).firstReads().add(chain.bins.getIndex(firstRequestNanos));
+    }
+    KeyArrivals keyArrivals = arrivalsByKey.get(key);
+    if (keyArrivals == null) {
+      return;
+    }
+    long firstAnswerNanos = chain.routes.getQueryEnd(shard, firstRequestNanos);
+    for (long arrivalNanos : keyArrivals.blockedReads) {
       if (firstAnswerNanos > arrivalNanos + timeoutNanos) {
         unreachableReads++;
       } else {
         readCounts[chain.bins.getIndex(arrivalNanos)]++;
       }
-    }
-    if (key.firstOpenReadNanos == key.firstRequestNanos) {
-      shards.get(key.shard).firstReads().add(chain.bins.getIndex(key.firstRequestNanos));
     }
   }
 

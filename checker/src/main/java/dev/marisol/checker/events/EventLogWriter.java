@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Writes the event log of one host. Thread-safe. Each node's samples must be written in time order,
@@ -73,18 +75,41 @@ public final class EventLogWriter implements Closeable {
   public synchronized void close() throws IOException {
     try (file;
         lines) {
-      for (int generator = 0; generator < generatorCount; generator++) {
-        Path history = RiderHistoryFormat.resolveFile(runDirectory, generator);
-        if (Files.exists(history)) {
-          writeLine(
-              new Event.HistoryClosed(
-                  latestNanos, generator, RiderHistoryFormat.computeChecksum(history)));
-        }
+      for (Event.HistoryClosed closed : describeHistories()) {
+        writeLine(closed);
       }
       checksums.writeLine(EventLogFormat.END_LINE.getBytes(StandardCharsets.UTF_8), lines);
       if (hasSeveralHosts) {
         syncEvents();
       }
+    }
+  }
+
+  /** Reads the histories in parallel: those of a collapse at a million requests/s have 8 GB. */
+  private List<Event.HistoryClosed> describeHistories() throws IOException {
+    long timeNanos = latestNanos;
+    try {
+      return IntStream.range(0, generatorCount)
+          .filter(
+              generator -> Files.exists(RiderHistoryFormat.resolveFile(runDirectory, generator)))
+          .boxed()
+          .toList()
+          .parallelStream()
+          .map(
+              generator ->
+                  new Event.HistoryClosed(timeNanos, generator, computeChecksum(generator)))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private long computeChecksum(int generator) {
+    try {
+      return RiderHistoryFormat.computeChecksum(
+          RiderHistoryFormat.resolveFile(runDirectory, generator));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,12 +1,11 @@
 package dev.marisol.checker.history;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 
 /**
  * The layout of a rider history file.
@@ -74,10 +73,13 @@ public final class RiderHistoryFormat {
 
   /** Returns the CRC-32C of a whole history, which ties it to the event log of its run. */
   public static long computeChecksum(Path file) throws IOException {
-    try (CheckedInputStream stream =
-        new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
-      stream.transferTo(OutputStream.nullOutputStream());
-      return stream.getChecksum().getValue();
+    CRC32C checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(BLOCK_TARGET_BYTES);
+    try (FileChannel channel = FileChannel.open(file)) {
+      while (channel.read(buffer.clear()) >= 0) {
+        checksum.update(buffer.flip());
+      }
     }
+    return checksum.getValue();
   }
 }

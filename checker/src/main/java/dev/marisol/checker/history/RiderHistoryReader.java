@@ -1,6 +1,7 @@
 package dev.marisol.checker.history;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,8 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one rider history to a visitor, in constant memory. */
+/**
+ * Streams one rider history to a visitor, in constant memory. It decodes a batch of records ahead,
+ * so that the visitor can load their state into the CPU cache all at once.
+ */
 public final class RiderHistoryReader {
+  private interface DecodedRecord {
+    void visit(RiderHistoryVisitor target) throws HistoryFormatException;
+  }
+
+  private static final int BATCH_SIZE = 128;
+
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final JourneyEnd[] JOURNEY_ENDS = JourneyEnd.values();
   private static final ServiceResponse.Defect[] DEFECTS = ServiceResponse.Defect.values();
@@ -22,7 +32,13 @@ public final class RiderHistoryReader {
   private final int bookingNodeCount;
   private final int gatewayCount;
   private final RiderHistoryVisitor visitor;
-  private final IntArrayList changedSeats = new IntArrayList();
+  private DecodedRecord[] batch = {};
+  private int recordCount;
+
+  // The journeys that the records of the batch name.
+  private final long[] journeyIds = new long[BATCH_SIZE];
+  private int journeyIdCount;
+
   private long requestId;
   private long endNanos;
 
@@ -48,8 +64,12 @@ public final class RiderHistoryReader {
   public long readFile(Path file) throws IOException {
     try (InputStream stream = Files.newInputStream(file)) {
       BlockInput input = new BlockInput(stream);
-      for (int tag = input.readTag(); tag != RiderHistoryFormat.END_TAG; tag = input.readTag()) {
-        readRecord(tag, input);
+      for (boolean hasMore = true; hasMore; ) {
+        try {
+          hasMore = readBatch(input);
+        } finally {
+          visitBatch();
+        }
       }
       return input.readUnsigned();
     } catch (EOFException e) {
@@ -59,48 +79,99 @@ public final class RiderHistoryReader {
     }
   }
 
-  private void readRecord(int tag, BlockInput input) throws HistoryFormatException {
-    switch (tag) {
+  /** Decodes the next records, and returns false if it reaches the end marker. */
+  private boolean readBatch(BlockInput input) throws IOException {
+    // A new array is in the young generation, where storing a reference is cheap.
+    batch = new DecodedRecord[BATCH_SIZE];
+    recordCount = 0;
+    journeyIdCount = 0;
+    while (recordCount < BATCH_SIZE) {
+      int tag = input.readTag();
+      if (tag == RiderHistoryFormat.END_TAG) {
+        return false;
+      }
+      DecodedRecord decoded = readRecord(tag, input);
+      batch[recordCount++] = decoded;
+    }
+    return true;
+  }
+
+  private void visitBatch() throws HistoryFormatException {
+    visitor.prefetchJourneys(journeyIds, journeyIdCount);
+    for (int index = 0; index < recordCount; index++) {
+      batch[index].visit(visitor);
+    }
+  }
+
+  private DecodedRecord readRecord(int tag, BlockInput input) throws HistoryFormatException {
+    return switch (tag) {
       case RiderHistoryFormat.READ_TAG -> {
         Attempt attempt = readAttempt(input);
-        if (attempt.outcome().hasBitmap()) {
-          visitor.onRead(attempt, input.readSigned(), readChangedSeats(input));
-        } else {
-          visitor.onFailedRead(attempt);
+        if (!attempt.outcome().hasBitmap()) {
+          yield target -> target.onFailedRead(attempt);
         }
+        long ageMillis = input.readSigned();
+        IntList changedSeats = readChangedSeats(input);
+        yield target -> target.onRead(attempt, ageMillis, changedSeats);
       }
-      case RiderHistoryFormat.FINAL_READ_TAG ->
-          visitor.onFinalRead(readAttempt(input), input.readSigned(), readChangedSeats(input));
-      case RiderHistoryFormat.BOOKING_TAG ->
-          visitor.onBooking(
-              readAttempt(input),
-              input.readSigned(),
-              (int) input.readSigned(),
-              (int) input.readSigned());
-      case RiderHistoryFormat.SERVICE_TAG ->
-          visitor.onServiceAttempt(
-              readAttempt(input),
-              input.readIndex("kind", Integer.MAX_VALUE),
-              readServiceResponse(input));
-      case RiderHistoryFormat.READ_BACK_TAG ->
-          visitor.onReadBack(
-              new ReadBack(input.readSigned(), (int) input.readSigned(), input.readSigned()));
-      case RiderHistoryFormat.CAPACITY_TAG ->
-          visitor.onAdvertisedCapacity(input.readSigned(), input.readSigned());
-      case RiderHistoryFormat.SENDER_TAG -> visitor.onSender(readSender(input));
-      case RiderHistoryFormat.JOURNEY_START_TAG ->
-          visitor.onJourneyStart(
-              input.readAtMost("journeyId", Long.MAX_VALUE),
-              input.readIndex("population", Integer.MAX_VALUE),
-              input.readAtMost("journey start", RiderHistoryFormat.MAX_TIME_NANOS),
-              input.readIndex("skippedCount", Integer.MAX_VALUE));
-      case RiderHistoryFormat.JOURNEY_END_TAG ->
-          visitor.onJourneyEnd(
-              input.readAtMost("journeyId", Long.MAX_VALUE),
-              input.readAtMost("journey end", RiderHistoryFormat.MAX_TIME_NANOS),
-              JOURNEY_ENDS[input.readIndex("reason", JOURNEY_ENDS.length)]);
+      case RiderHistoryFormat.SENDER_TAG -> {
+        Sender sender = readSender(input);
+        journeyIds[journeyIdCount++] = sender.journeyId();
+        yield target -> target.onSender(sender);
+      }
+      case RiderHistoryFormat.JOURNEY_START_TAG -> {
+        long journeyId = input.readAtMost("journeyId", Long.MAX_VALUE);
+        int population = input.readIndex("population", Integer.MAX_VALUE);
+        long startNanos = input.readAtMost("journey start", RiderHistoryFormat.MAX_TIME_NANOS);
+        int skippedCount = input.readIndex("skippedCount", Integer.MAX_VALUE);
+        journeyIds[journeyIdCount++] = journeyId;
+        yield target -> target.onJourneyStart(journeyId, population, startNanos, skippedCount);
+      }
+      case RiderHistoryFormat.JOURNEY_END_TAG -> {
+        long journeyId = input.readAtMost("journeyId", Long.MAX_VALUE);
+        long timeNanos = input.readAtMost("journey end", RiderHistoryFormat.MAX_TIME_NANOS);
+        JourneyEnd reason = JOURNEY_ENDS[input.readIndex("reason", JOURNEY_ENDS.length)];
+        journeyIds[journeyIdCount++] = journeyId;
+        yield target -> target.onJourneyEnd(journeyId, timeNanos, reason);
+      }
+      default -> readRareRecord(tag, input);
+    };
+  }
+
+  /** Keeps {@link #readRecord} small, since it is compiled again at each new kind of record. */
+  private DecodedRecord readRareRecord(int tag, BlockInput input) throws HistoryFormatException {
+    return switch (tag) {
+      case RiderHistoryFormat.FINAL_READ_TAG -> {
+        Attempt attempt = readAttempt(input);
+        long ageMillis = input.readSigned();
+        IntList changedSeats = readChangedSeats(input);
+        yield target -> target.onFinalRead(attempt, ageMillis, changedSeats);
+      }
+      case RiderHistoryFormat.BOOKING_TAG -> {
+        Attempt attempt = readAttempt(input);
+        long rider = input.readSigned();
+        int requestedSeat = (int) input.readSigned();
+        int bookedSeat = (int) input.readSigned();
+        yield target -> target.onBooking(attempt, rider, requestedSeat, bookedSeat);
+      }
+      case RiderHistoryFormat.SERVICE_TAG -> {
+        Attempt attempt = readAttempt(input);
+        int kindIndex = input.readIndex("kind", Integer.MAX_VALUE);
+        ServiceResponse response = readServiceResponse(input);
+        yield target -> target.onServiceAttempt(attempt, kindIndex, response);
+      }
+      case RiderHistoryFormat.READ_BACK_TAG -> {
+        ReadBack readBack =
+            new ReadBack(input.readSigned(), (int) input.readSigned(), input.readSigned());
+        yield target -> target.onReadBack(readBack);
+      }
+      case RiderHistoryFormat.CAPACITY_TAG -> {
+        long timeNanos = input.readSigned();
+        long requestsPerSecond = input.readSigned();
+        yield target -> target.onAdvertisedCapacity(timeNanos, requestsPerSecond);
+      }
       default -> throw new HistoryFormatException("unknown record tag " + tag);
-    }
+    };
   }
 
   private static ServiceResponse readServiceResponse(BlockInput input)
@@ -187,9 +258,12 @@ public final class RiderHistoryReader {
         : input.readIndex(name, nodeCount + 1) - 1;
   }
 
-  private IntArrayList readChangedSeats(BlockInput input) throws HistoryFormatException {
-    changedSeats.clear();
-    long count = input.readAtMost("changed seat count", RiderHistoryFormat.MAX_SEAT_COUNT);
+  private static IntList readChangedSeats(BlockInput input) throws HistoryFormatException {
+    int count = input.readIndex("changed seat count", RiderHistoryFormat.MAX_SEAT_COUNT + 1);
+    if (count == 0) {
+      return IntList.of();
+    }
+    IntList changedSeats = new IntArrayList(count);
     for (int index = 0; index < count; index++) {
       changedSeats.add(input.readIndex("seat", RiderHistoryFormat.MAX_SEAT_COUNT));
     }

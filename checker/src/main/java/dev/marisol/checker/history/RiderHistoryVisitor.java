@@ -7,7 +7,7 @@ public interface RiderHistoryVisitor {
   /**
    * Receives a read that got a 200.
    *
-   * @param changedSeats the seats that differ from the key's previous bitmap; reused after the call
+   * @param changedSeats the seats that differ from the key's previous bitmap
    */
   void onRead(Attempt attempt, long ageMillis, IntList changedSeats) throws HistoryFormatException;
 
@@ -26,6 +26,12 @@ public interface RiderHistoryVisitor {
   void onReadBack(ReadBack readBack) throws HistoryFormatException;
 
   void onAdvertisedCapacity(long timeNanos, long requestsPerSecond);
+
+  /**
+   * Announces the first {@code count} of {@code journeyIds}, which the next records name. A lookup
+   * that misses the CPU cache takes longer than all checks of a record, unless many overlap.
+   */
+  default void prefetchJourneys(long[] journeyIds, int count) {}
 
   /** Receives the sender of the next attempt. Its indexes are not validated. */
   default void onSender(Sender sender) throws HistoryFormatException {}

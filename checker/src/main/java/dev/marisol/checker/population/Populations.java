@@ -14,7 +14,6 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.summary.SummaryMerger;
 import dev.marisol.checker.traffic.RequestCounts;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 
 /**
@@ -23,16 +22,19 @@ import java.util.List;
  */
 public final class Populations {
   private final List<PopulationTraffic> populations;
-  private final Long2ObjectOpenHashMap<OpenJourney> openJourneys = new Long2ObjectOpenHashMap<>();
+  private final OpenJourneys openJourneys = new OpenJourneys();
 
   /** The population of each booking that may hold a seat of which its rider has not learned. */
   private final Long2IntOpenHashMap populationsByUnknownBooking = new Long2IntOpenHashMap();
 
   private final long tailStartNanos;
+  private final int[] requestCountsPerStart;
 
   /** Journeys that start at {@code tailStartNanos} or later are checked, but not counted. */
   public Populations(RunDescription run, long tailStartNanos) {
     this.tailStartNanos = tailStartNanos;
+    requestCountsPerStart =
+        run.populations().stream().mapToInt(Population::countRequestsPerStart).toArray();
     populations = run.populations().stream().map(PopulationTraffic::new).toList();
   }
 
@@ -60,11 +62,15 @@ public final class Populations {
     return populations.get(index).getPopulation();
   }
 
+  /** Loads the journeys of the first {@code count} of {@code journeyIds} into the CPU cache. */
+  public void prefetchJourneys(long[] journeyIds, int count) {
+    openJourneys.prefetchJourneys(journeyIds, count);
+  }
+
   public void startJourney(long journeyId, int population, long startNanos, int skippedCount)
       throws HistoryFormatException {
     Population owner = getPopulation(population);
-    if (!owner.hasJourney()
-        || (skippedCount > 0 && skippedCount >= owner.countRequestsPerStart())) {
+    if (!owner.hasJourney() || skippedCount >= requestCountsPerStart[population]) {
       throw new HistoryFormatException(
           "population %d has no journey with over %d requests".formatted(population, skippedCount));
     }

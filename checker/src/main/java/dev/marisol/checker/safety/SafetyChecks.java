@@ -14,12 +14,11 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.summary.Mergeable;
 import dev.marisol.checker.summary.SummaryMerger;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,8 +38,8 @@ public final class SafetyChecks implements Mergeable {
 
   private final List<Booking> unexplainedConflicts = new ArrayList<>();
 
-  /** By train, the days whose latest bitmap omits a sold seat. Other reads touch no ledger. */
-  private final Int2ObjectOpenHashMap<BitSet> daysWithOmission = new Int2ObjectOpenHashMap<>();
+  /** The keys whose latest bitmap omits a sold seat. Other reads touch no ledger. */
+  private final LongOpenHashSet keysWithOmission = new LongOpenHashSet();
 
   public SafetyChecks(RunDescription run) {
     this.run = run;
@@ -54,16 +53,17 @@ public final class SafetyChecks implements Mergeable {
       changedSeats.forEach(seat -> ledger.toggleShownSeat(seat, attempt.endNanos()));
       updateOmissionFlag(attempt, ledger);
     }
-    BitSet days = daysWithOmission.get(attempt.train());
-    boolean omitsSeat = days != null && days.get(attempt.day());
+    boolean omitsSeat = keysWithOmission.contains(getKey(attempt));
     staleness.checkReply(
         attempt, ageMillis, omitsSeat ? getLedger(attempt).getOldestOmittedSeat() : null);
   }
 
   private void updateOmissionFlag(Attempt attempt, SeatLedger ledger) {
-    daysWithOmission
-        .computeIfAbsent(attempt.train(), train -> new BitSet())
-        .set(attempt.day(), ledger.getOldestOmittedSeat() != null);
+    if (ledger.getOldestOmittedSeat() == null) {
+      keysWithOmission.remove(getKey(attempt));
+    } else {
+      keysWithOmission.add(getKey(attempt));
+    }
   }
 
   public void addFailedRead(Attempt attempt) {
@@ -216,7 +216,10 @@ public final class SafetyChecks implements Mergeable {
 
   private SeatLedger getLedger(Attempt attempt) {
     return ledgers.computeIfAbsent(
-        RiderHistoryFormat.packKey(attempt.train(), attempt.day()),
-        unused -> new SeatLedger(attempt.train(), attempt.day()));
+        getKey(attempt), unused -> new SeatLedger(attempt.train(), attempt.day()));
+  }
+
+  private static long getKey(Attempt attempt) {
+    return RiderHistoryFormat.packKey(attempt.train(), attempt.day());
   }
 }

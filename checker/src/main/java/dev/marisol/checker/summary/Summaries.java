@@ -2,8 +2,8 @@ package dev.marisol.checker.summary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,7 +22,7 @@ public final class Summaries {
   public static byte[] writeSummary(Mergeable source) {
     Writer writer = new Writer();
     source.mergeSummary(writer);
-    return writer.bytes.toByteArray();
+    return Arrays.copyOf(writer.bytes, writer.length);
   }
 
   /**
@@ -37,7 +37,8 @@ public final class Summaries {
   }
 
   private static final class Writer extends SummaryMerger {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private byte[] bytes = new byte[1024];
+    private int length;
 
     @Override
     long[] exchangeValues(long[] own) {
@@ -54,7 +55,9 @@ public final class Summaries {
       for (String text : own) {
         byte[] encoded = text.getBytes(UTF_8);
         writeVarint(encoded.length);
-        bytes.writeBytes(encoded);
+        for (byte value : encoded) {
+          writeByte(value);
+        }
       }
       return List.of();
     }
@@ -62,9 +65,17 @@ public final class Summaries {
     private void writeVarint(long value) {
       long remainder = value;
       for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-        bytes.write((byte) (remainder | 0x80));
+        writeByte((byte) (remainder | 0x80));
       }
-      bytes.write((byte) remainder);
+      writeByte((byte) remainder);
+    }
+
+    /** Unlike a {@code ByteArrayOutputStream}, takes no lock for each of millions of bytes. */
+    private void writeByte(byte value) {
+      if (length == bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * length);
+      }
+      bytes[length++] = value;
     }
   }
 

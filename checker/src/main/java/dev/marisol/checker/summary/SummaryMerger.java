@@ -38,8 +38,10 @@ public abstract class SummaryMerger {
   public final long[] exchangeRows(long[] own, long... maxima) {
     long[] values = exchangeValues(own);
     checkRange("values after the last row", values.length % maxima.length, 0);
-    for (int index = 0; index < values.length; index++) {
-      checkRange("value", values[index], maxima[index % maxima.length]);
+    for (int index = 0; index < values.length; ) {
+      for (long maximum : maxima) {
+        checkRange("value", values[index++], maximum);
+      }
     }
     return values;
   }
@@ -107,7 +109,8 @@ public abstract class SummaryMerger {
     }
   }
 
-  static long checkRange(String name, long value, long maximum) {
+  /** Returns {@code value}, which a summary gave, if it is from 0 to {@code maximum}. */
+  public static long checkRange(String name, long value, long maximum) {
     if (value < 0 || value > maximum) {
       throw new IllegalArgumentException(name + " must be in [0, " + maximum + "], got " + value);
     }
