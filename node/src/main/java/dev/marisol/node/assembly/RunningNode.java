@@ -250,9 +250,12 @@ public final class RunningNode implements RiderHandler {
     stage.getStage().setSlowdown(conditions.slowdownFactor());
   }
 
-  /** Refuses the requests that wait for the node's static pool. */
+  /** Refuses the requests that wait for the node's static pool, or for a worker of a replica. */
   public void expireQueue() {
     staticPool.expireQueue();
+    if (tier == Tier.STORE) {
+      stage.getStage().evictQueuedWork();
+    }
   }
 
   /** Empties the node's caches, if it has any. */

@@ -16,11 +16,18 @@ import java.util.List;
  * Repeats each of one shard's reads until its result is definite. A window of open reads grows with
  * each result and halves with each failure, so that the reads cannot overload the chain. After
  * {@link #RESULT_TIMEOUT_NANOS} without any result, the remaining reads are dropped.
+ *
+ * <p>A read mostly waits for polls and the network, so the window limits the rate long before any
+ * node does. It therefore grows beyond its base size while reads are fast, and shrinks back to it
+ * while they queue. See journal/after-the-measured-period.md.
  */
 final class PacedReader {
   private static final long RESULT_TIMEOUT_NANOS = SECONDS.toNanos(15);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The largest window, as a multiple of the base window. */
+  private static final int MAX_WINDOW_FACTOR = 8;
 
   /** One read and the use of its result. */
   interface Read {
@@ -32,16 +39,22 @@ final class PacedReader {
 
   private final EventLoop loop;
   private final List<Caller> gateways;
+  private final long targetLatencyNanos;
 
   private final ArrayDeque<Read> unsentReads = new ArrayDeque<>();
-  private int maxWindow;
+  private int baseWindow;
   private int window = 1;
   private int openCount;
   private int gateway;
   private long lastResultNanos;
 
-  /** Creates a reader that sends through the gateway at {@code gateway} until that fails. */
-  PacedReader(EventLoop loop, List<Caller> gateways, int gateway) {
+  /**
+   * Creates a reader that sends through the gateway at {@code gateway} until that fails.
+   *
+   * @param targetLatencyNanos the longest round trip that lets the window exceed its base size
+   */
+  PacedReader(EventLoop loop, List<Caller> gateways, int gateway, long targetLatencyNanos) {
+    this.targetLatencyNanos = targetLatencyNanos;
     this.loop = loop;
     this.gateways = gateways;
     this.gateway = gateway;
@@ -51,8 +64,8 @@ final class PacedReader {
     unsentReads.add(read);
   }
 
-  void start(int newMaxWindow) {
-    maxWindow = newMaxWindow;
+  void start(int newBaseWindow) {
+    baseWindow = newBaseWindow;
     lastResultNanos = loop.nanoTime();
     fillWindow();
   }
@@ -88,7 +101,10 @@ final class PacedReader {
     public void onReply(Message reply) {
       if (read.tryRecord(reply, usedGateway, sendNanos)) {
         lastResultNanos = loop.nanoTime();
-        window = Math.min(window + 1, maxWindow);
+        window =
+            lastResultNanos - sendNanos <= targetLatencyNanos
+                ? Math.min(window + 1, MAX_WINDOW_FACTOR * baseWindow)
+                : Math.max(window - 1, Math.min(window + 1, baseWindow));
         releaseSlot();
       } else {
         retryLater();

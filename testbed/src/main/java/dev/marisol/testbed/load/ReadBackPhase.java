@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -24,7 +25,7 @@ import java.util.List;
  * most booked keys. Each shard has its own pace, so a dead one does not hold up the others.
  */
 final class ReadBackPhase {
-  // The range of the open reads of all generators together.
+  // The range of the base windows of all generators together.
   private static final int MIN_OPEN_READS = 512;
   private static final int MAX_OPEN_READS = 4096;
 
@@ -38,6 +39,9 @@ final class ReadBackPhase {
 
   /** One generator has at most this fraction of all open reads on one shard. */
   private static final int MIN_WINDOW_COUNT = 8;
+
+  /** A read should take at most this fraction of any timeout on its path, or it is repeated. */
+  private static final int LATENCIES_PER_TIMEOUT = 5;
 
   private static final int FINAL_READ_KEY_COUNT = 100;
 
@@ -72,7 +76,8 @@ final class ReadBackPhase {
     for (int shard = 0; shard < scenario.topology().storeShards(); shard++) {
       int gateway =
           context.routes().selectGatewayOfShard(shard, shard + partition.generatorIndex());
-      readersByShard.add(new PacedReader(loop, gateways, gateway));
+      readersByShard.add(
+          new PacedReader(loop, gateways, gateway, getTargetLatency(scenario).toNanos()));
     }
   }
 
@@ -80,6 +85,15 @@ final class ReadBackPhase {
   private static int countOpenReads(Scenario.Store store) {
     double readSeconds = store.serviceTime().plus(TRANSIT_TIME).toNanos() / 1e9;
     return (int) Math.max(MIN_OPEN_READS, Math.min(store.capacity() * readSeconds, MAX_OPEN_READS));
+  }
+
+  private static Duration getTargetLatency(Scenario scenario) {
+    return Collections.min(
+            List.of(
+                scenario.rider().calls().timeout(),
+                scenario.gateway().calls().timeout(),
+                scenario.booking().calls().timeout()))
+        .dividedBy(LATENCIES_PER_TIMEOUT);
   }
 
   /** Remembers {@code arrival} if it is a booking. */

@@ -196,10 +196,16 @@ public final class ChainUnderTest implements SystemUnderTest {
         IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)), command);
   }
 
-  /** Every rider has finished, so no caller waits for a request that is still queued. */
+  /**
+   * Every rider has finished, so no caller waits for a request that is still queued. The retries of
+   * refused requests fill the queues again, so these are expired until they stay empty.
+   */
   private CompletableFuture<?> drainQueues() {
     autoscalers.forEach(Autoscaler::stop);
-    return nodes.emptyQueues().thenCompose(done -> drain.waitUntilIdle("drain"));
+    return nodes
+        .expireQueues()
+        .thenCompose(done -> nodes.speedUpStages())
+        .thenCompose(done -> drain.waitUntilIdle("drain", nodes::expireQueues));
   }
 
   private IntStream listNodesWithOldDisk() {

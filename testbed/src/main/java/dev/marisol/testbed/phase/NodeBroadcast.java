@@ -22,15 +22,26 @@ record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isR
         (node, onDone) -> cluster.setConditions(node, conditions, onDone));
   }
 
+  CompletableFuture<Void> speedUpStages() {
+    return setSlowdown(DRAIN_SLOWDOWN_FACTOR);
+  }
+
   /** Refuses what gateways and booking nodes have queued, and speeds every stage up. */
   CompletableFuture<Void> emptyQueues() {
-    return setSlowdown(DRAIN_SLOWDOWN_FACTOR)
+    return speedUpStages()
         .thenCompose(done -> commandTier(Tier.GATEWAY, cluster::expireQueue))
         .thenCompose(done -> commandTier(Tier.BOOKING, cluster::expireQueue));
   }
 
-  CompletableFuture<Void> commandTier(Tier tier, BiConsumer<Integer, Runnable> command) {
+  /** Refuses what gateways, booking nodes and replicas have queued. Their callers may retry. */
+  CompletableFuture<Void> expireQueues() {
+    return CompletableFuture.allOf(
+        commandTier(Tier.GATEWAY, cluster::expireQueue),
+        commandTier(Tier.BOOKING, cluster::expireQueue),
+        commandTier(Tier.STORE, cluster::expireQueue));
+  }
 
+  CompletableFuture<Void> commandTier(Tier tier, BiConsumer<Integer, Runnable> command) {
     return commandNodes(topology.listSlots(tier).stream().mapToInt(Integer::intValue), command);
   }
 

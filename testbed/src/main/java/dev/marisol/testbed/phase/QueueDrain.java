@@ -5,16 +5,17 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** Waits until no node of any host holds or receives rider work. */
 final class QueueDrain {
   private static final long POLL_INTERVAL_NANOS = 100_000_000L;
 
   /**
-   * This many polls take longer than the sample interval of gateways, booking nodes and replicas,
-   * so they see a new sample from each.
+   * Longer than the sample interval of gateways, booking nodes and replicas, so that it has a new
+   * sample from each.
    */
-  private static final int MIN_IDLE_POLL_COUNT = 6;
+  private static final long MIN_IDLE_NANOS = 600_000_000L;
 
   private final RunContext context;
   private final IntPredicate isRunning;
@@ -28,18 +29,33 @@ final class QueueDrain {
    * Completes once no count has changed for long enough; {@code key} names this wait on every host.
    */
   CompletableFuture<Void> waitUntilIdle(String key) {
-    return pollQueues(key, 0, countWork(), 0);
+    return waitUntilIdle(key, Futures::getCompleted);
+  }
+
+  /**
+   * The same, and runs {@code backlogHandler} before each poll at which a node of this host has a
+   * queue.
+   */
+  CompletableFuture<Void> waitUntilIdle(
+      String key, Supplier<CompletableFuture<Void>> backlogHandler) {
+    return pollQueues(key, backlogHandler, 0, countWork(), context.loop().nanoTime());
   }
 
   private CompletableFuture<Void> pollQueues(
-      String key, int attempt, long previousWork, int previousIdleCount) {
-    return Futures.sleep(context.loop(), POLL_INTERVAL_NANOS)
+      String key,
+      Supplier<CompletableFuture<Void>> backlogHandler,
+      int attempt,
+      long previousWork,
+      long previousChangeNanos) {
+    return (sumMetric(Metric.QUEUE_LENGTH) > 0 ? backlogHandler.get() : Futures.getCompleted())
+        .thenCompose(handled -> Futures.sleep(context.loop(), POLL_INTERVAL_NANOS))
         .thenCompose(
             elapsed -> {
               long work = countWork();
-              int idleCount = work == previousWork ? previousIdleCount + 1 : 0;
+              long nowNanos = context.loop().nanoTime();
+              long changeNanos = work == previousWork ? previousChangeNanos : nowNanos;
               boolean isIdle =
-                  idleCount >= MIN_IDLE_POLL_COUNT
+                  nowNanos - changeNanos >= MIN_IDLE_NANOS
                       && sumMetric(Metric.QUEUE_LENGTH) + sumMetric(Metric.IN_SERVICE) == 0;
               return context
                   .hosts()
@@ -48,7 +64,7 @@ final class QueueDrain {
                       activity ->
                           activity == 0
                               ? Futures.getCompleted()
-                              : pollQueues(key, attempt + 1, work, idleCount));
+                              : pollQueues(key, backlogHandler, attempt + 1, work, changeNanos));
             });
   }
 

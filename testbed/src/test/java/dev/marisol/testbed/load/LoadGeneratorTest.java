@@ -345,15 +345,17 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5000, 64", "100000, 112", "1000000, 512"})
-  void readBackKeepsMoreReadsOpenOnALargerStore(int capacity, int expectedOpenCount)
-      throws IOException {
+  @CsvSource({"5000, 60, 64", "100000, 60, 112", "1000000, 60, 512", "5000, 40, 512"})
+  void readBackKeepsMoreReadsOpenOnALargerOrFasterStore(
+      int capacity, int latencyMillis, int expectedOpenCount) throws IOException {
     String yaml =
         "{workload: {rate: 3000, booking_share: 1}, topology: {store_shards: 1},"
             + " store: {capacity: %d}}";
     Fixture fixture = new Fixture(yaml.formatted(capacity), "on");
     fixture.gateways.script = replyWith(SOLD_OUT);
     fixture.measureOneSecond();
+    fixture.gateways.maxOpenCount = 0;
+    fixture.gateways.latencyNanos = latencyMillis * MILLISECOND;
     fixture.gateways.script =
         (call, handler) ->
             handler.onReply(

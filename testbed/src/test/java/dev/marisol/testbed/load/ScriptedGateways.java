@@ -30,6 +30,7 @@ final class ScriptedGateways {
   BiConsumer<Call, ReplyHandler> script = failWith(CallFailure.TIMEOUT);
   long originNanos;
   int maxOpenCount;
+  long latencyNanos = LATENCY_NANOS;
   private int openCount;
 
   static BiConsumer<Call, ReplyHandler> replyWith(Message reply) {
@@ -60,7 +61,7 @@ final class ScriptedGateways {
         calls.add(call);
         maxOpenCount = Math.max(maxOpenCount, ++openCount);
         loop.schedule(
-            LATENCY_NANOS,
+            latencyNanos,
             () -> {
               openCount--;
               script.accept(call, handler);
