@@ -167,6 +167,7 @@ final class Http2ClientSession extends Http2Session<Http2Stream> implements Conn
         call.retry(),
         call.message() instanceof ClientRequest client ? client : null,
         body.length > 0);
+    batcher.recordRequest();
     if (body.length == 0) {
       streams.recordWholeStream(streamId, 0);
     } else {

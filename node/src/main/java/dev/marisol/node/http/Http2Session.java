@@ -42,6 +42,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   final Http2Streams<S> streams;
   private final DefaultHttp2FrameReader reader;
   private final FrameListener listener = new FrameListener();
+  private final boolean isServer;
   private boolean hasRemoteSettings;
   private int consumedByteCount;
 
@@ -53,6 +54,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     reader = new DefaultHttp2FrameReader(limitHeaders(headersDecoder));
     this.channel = channel;
     this.batcher = batcher;
+    this.isServer = isServer;
     channel
         .config()
         .setOption(
@@ -75,7 +77,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   final void writeInitialFrames(Http2Settings settings) {
     writer.writeSettings(settings.maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES));
     writer.writeWindowUpdate(CONNECTION_STREAM_ID, RECEIVE_WINDOW_INCREMENT);
-    batcher.enablePacing(writer::writeInterval);
+    batcher.enablePacing(isServer, writer::writeInterval);
   }
 
   void applySettings(Http2Settings settings) throws Http2Exception {

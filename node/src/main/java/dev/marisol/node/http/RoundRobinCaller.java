@@ -8,54 +8,65 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
- * Spreads the calls to one gateway over several multiplexed connections, since each connection
- * reaches only one of its event loops. A busy connection sends one packet for each write, however
- * few calls that has. So a batch of consecutive calls uses one connection, and further loops add
- * few packets. Confined to the loop of its callers.
+ * Spreads the calls to one gateway evenly over several multiplexed connections, since each
+ * connection reaches only one of its event loops. The calls that the loop writes together use one
+ * connection, so that more connections cost no more packets. Confined to the loop of its callers.
  */
 public final class RoundRobinCaller implements Caller {
-  /** About 1 ms of work for the gateway's loop. */
-  public static final int DEFAULT_BATCH_SIZE = 192;
-
-  /** Spans several writes, and keeps sparse calls evenly spread. */
-  private static final long MAX_BATCH_NANOS = MILLISECONDS.toNanos(20);
+  /** A longer backlog is divided, so that it does not wait for one event loop. */
+  private static final int MAX_CALLS_PER_TURN = 64;
 
   private final Caller[] connections;
-  private final NanoClock clock;
-  private final int maxBatchSize;
+  private final long[] callCounts;
+  private final LongSupplier roundIndexes;
   private int currentIndex;
-  private int remainingCount;
-  private long batchStartNanos;
+  private long turnRoundIndex;
+  private int turnCallCount;
 
-  private RoundRobinCaller(List<? extends Caller> connections, NanoClock clock, int maxBatchSize) {
+  private RoundRobinCaller(List<? extends Caller> connections, LongSupplier roundIndexes) {
     this.connections = connections.toArray(Caller[]::new);
-    this.clock = clock;
-    this.maxBatchSize = maxBatchSize;
+    this.roundIndexes = roundIndexes;
+    callCounts = new long[connections.size()];
   }
 
   /**
-   * Returns a caller that uses each of {@code connections} in turn, for up to {@code maxBatchSize}
-   * calls or 20 ms.
+   * Returns a caller that uses each of {@code connections} in turn.
+   *
+   * @param roundIndexes changes whenever the loop has written its requests
    */
   public static Caller combineConnections(
-      List<? extends Caller> connections, NanoClock clock, int maxBatchSize) {
+      List<? extends Caller> connections, LongSupplier roundIndexes) {
     return connections.size() == 1
         ? connections.get(0)
-        : new RoundRobinCaller(connections, clock, maxBatchSize);
+        : new RoundRobinCaller(connections, roundIndexes);
   }
 
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    long nowNanos = clock.nanoTime();
-    if (remainingCount == 0 || nowNanos - batchStartNanos >= MAX_BATCH_NANOS) {
-      currentIndex = (currentIndex + 1) % connections.length;
-      remainingCount = maxBatchSize;
-      batchStartNanos = nowNanos;
+    long roundIndex = roundIndexes.getAsLong();
+    if (roundIndex != turnRoundIndex || turnCallCount == MAX_CALLS_PER_TURN) {
+      turnRoundIndex = roundIndex;
+      turnCallCount = 0;
+      selectLeastUsedConnection();
     }
-    remainingCount--;
+    turnCallCount++;
+    callCounts[currentIndex]++;
     connections[currentIndex].call(request, context, timeoutNanos, handler);
+  }
+
+  /** A fixed order would be uneven if the lengths of the rounds repeat with the same period. */
+  private void selectLeastUsedConnection() {
+    int firstIndex = (currentIndex + 1) % callCounts.length;
+    currentIndex = firstIndex;
+    for (int offset = 1; offset < callCounts.length; offset++) {
+      int index = (firstIndex + offset) % callCounts.length;
+      if (callCounts[index] < callCounts[currentIndex]) {
+        currentIndex = index;
+      }
+    }
   }
 }

@@ -21,10 +21,18 @@ public final class PollSchedules {
   private static final long MAX_PERIOD_MICROS = 10_000;
 
   /**
-   * A connection to another host writes in every second period, which halves its packets. The
-   * interval is a little shorter, so that an early poll does not miss it.
+   * Requests to another host are written at least in every second period. The limit is a little
+   * shorter, so that an early poll does not miss it.
    */
-  private static final double WRITE_INTERVAL_PERIODS = 1.75;
+  private static final double MAX_ROUND_PERIODS = 1.75;
+
+  /**
+   * Every request crosses the riders' hop, so that gets most of a budget of 0.3 packets per
+   * request: at most 2 / 10, with the replies. See journal/request-latency-between-hosts.md.
+   */
+  private static final int GENERATOR_REQUESTS_PER_WRITE = 10;
+
+  private static final int NODE_REQUESTS_PER_WRITE = 24;
 
   /** The schedules without {@value #PERIOD_VARIABLE}. */
   public static final PollSchedules DEFAULT = parsePeriod(null);
@@ -52,20 +60,20 @@ public final class PollSchedules {
 
   /** Returns the schedule of a load generator. */
   public PollSchedule getGeneratorSchedule() {
-    return createSchedule(1, 0.53, 0.7, 0.9);
+    return createSchedule(GENERATOR_REQUESTS_PER_WRITE, 1, 0.53, 0.7, 0.9);
   }
 
   public PollSchedule getSchedule(Tier tier) {
     return switch (tier) {
-      case GATEWAY -> createSchedule(1, 0, 0.4);
-      case BOOKING -> createSchedule(1, 0.19);
-      case CACHE -> createSchedule(2, 0.75);
+      case GATEWAY -> createSchedule(NODE_REQUESTS_PER_WRITE, 1, 0, 0.4);
+      case BOOKING -> createSchedule(NODE_REQUESTS_PER_WRITE, 1, 0.19);
+      case CACHE -> createSchedule(NODE_REQUESTS_PER_WRITE, 2, 0.75);
       // Service times end on timers, whose lateness would add to every query.
-      case STORE -> createSchedule(1, 0.6);
+      case STORE -> createSchedule(NODE_REQUESTS_PER_WRITE, 1, 0.6);
     };
   }
 
-  private PollSchedule createSchedule(int periodCount, double... periodFractions) {
+  private PollSchedule createSchedule(int requestsPerWrite, int periodCount, double... periodFractions) {
     if (periodNanos == 0) {
       return PollSchedule.IMMEDIATE;
     }
@@ -74,6 +82,6 @@ public final class PollSchedules {
         Arrays.stream(periodFractions)
             .mapToObj(fraction -> Math.round(fraction * periodNanos))
             .toList(),
-        Math.round(WRITE_INTERVAL_PERIODS * periodNanos));
+        new PollSchedule.WriteLimits(requestsPerWrite, Math.round(MAX_ROUND_PERIODS * periodNanos)));
   }
 }

@@ -229,9 +229,9 @@ public final class LoopPacer {
     return pacedNanos;
   }
 
-  /** Sparse traffic has no least interval, since its writes would seldom merge. */
-  long getMinWriteIntervalNanos() {
-    return traffic.wasDense() ? schedule.minWriteIntervalNanos() : 0;
+  /** Sparse traffic does not wait, since its writes would seldom merge. */
+  long getMaxRoundNanos() {
+    return traffic.wasDense() ? schedule.writeLimits().maxRoundNanos() : 0;
   }
 
   /** Returns whether output is collected until the end of the iteration. */

@@ -177,7 +177,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     exchange = null;
-    batcher.enablePacing(this::writeInterval);
+    batcher.enablePacing(/* isServer= */ !isClient, this::writeInterval);
     lifecycle.open(this);
   }
 
@@ -200,6 +200,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       int start = beginPacket(output);
       endpoint.codec().encode(frame, output);
       endPacket(output, start);
+      if (isClient) {
+        batcher.recordRequest();
+      }
     }
   }
 

@@ -41,6 +41,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final LoopPacer pacer;
+  private final RequestRounds requestRounds;
   private final ReceiveBufferAllocator requestBuffers =
       new ReceiveBufferAllocator(REQUEST_BYTES_PER_POLL, this::recordRead);
   private final ReceiveBufferAllocator replyBuffers =
@@ -70,6 +71,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     pacer =
         new LoopPacer(
             schedule, PollSchedule.WALL_CLOCK_OFFSET_NANOS, new JvmCpuClock(), clock.nanoTime());
+    requestRounds = new RequestRounds(schedule.writeLimits(), clock.nanoTime());
   }
 
   /** Starts a loop that follows {@code schedule} under steady traffic. */
@@ -199,6 +201,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return pacer.getPreviousWakeNanos();
   }
 
+  /** Returns a number that rises whenever the loop has written the requests that it collected. */
+  public long getRoundIndex() {
+    return requestRounds.getRoundIndex();
+  }
+
   /** Returns the log for warnings that a remote end can cause. */
   public WarningLimiter getWarnings() {
     return warnings;
@@ -229,8 +236,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return replyBuffers;
   }
 
-  long getMinWriteIntervalNanos() {
-    return pacer.getMinWriteIntervalNanos();
+  RequestRounds getRequestRounds() {
+    return requestRounds;
+  }
+
+  long getMaxRoundNanos() {
+    return pacer.getMaxRoundNanos();
   }
 
   SendBufferPool getSendBuffers() {
@@ -307,7 +318,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long nowNanos = clock.nanoTime();
     invalidateClock();
     boolean hasWork = !tasks.isEmpty() || !flushes.isEmpty();
-    LoopPacer.Wait wait = pacer.beginWait(nowNanos, hasWork, timers.getNextDeadlineNanos());
+    // If the traffic has become sparse, the loop must not block before it has ended its round.
+    long nextTimerNanos = requestRounds.hasRequests() ? nowNanos : timers.getNextDeadlineNanos();
+    LoopPacer.Wait wait = pacer.beginWait(nowNanos, hasWork, nextTimerNanos);
     long waitNanos = pacer.getPlannedWakeNanos() - nowNanos;
     switch (wait) {
       case NONE -> ioLoop.runNow();
@@ -356,6 +369,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void flushConnections() {
+    requestRounds.endRoundIfDue(pacer.getWakeNanos(), pacer.getMaxRoundNanos());
     for (int count = flushes.size(); count > 0; count--) {
       runCallback(flushes.remove());
     }

@@ -10,10 +10,16 @@ import java.util.List;
  * clock only adds latency. See journal/event-loop-batching.md.
  *
  * @param phaseNanos the ascending times of the polls within each period; empty for no batching
- * @param minWriteIntervalNanos the least time between two writes of a connection to another host;
- *     see {@link WritePacer}
  */
-public record PollSchedule(long periodNanos, List<Long> phaseNanos, long minWriteIntervalNanos) {
+public record PollSchedule(long periodNanos, List<Long> phaseNanos, WriteLimits writeLimits) {
+  /**
+   * How long requests to other hosts wait to share a packet; see {@link RequestRounds}.
+   *
+   * @param requestsPerWrite the mean number of requests for each connection that ends the wait
+   * @param maxRoundNanos the time since the previous write that ends it, or 0 for no wait
+   */
+  public record WriteLimits(int requestsPerWrite, long maxRoundNanos) {}
+
   /** Handles each event at once, and writes all output before each task, which may then block. */
   public static final PollSchedule IMMEDIATE = new PollSchedule(1, List.of());
 
@@ -33,7 +39,7 @@ public record PollSchedule(long periodNanos, List<Long> phaseNanos, long minWrit
 
   /** Creates a schedule under which each poll may write. */
   public PollSchedule(long periodNanos, List<Long> phaseNanos) {
-    this(periodNanos, phaseNanos, 0);
+    this(periodNanos, phaseNanos, new WriteLimits(1, 0));
   }
 
   boolean isBatching() {

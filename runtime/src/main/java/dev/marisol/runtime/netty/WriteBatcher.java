@@ -2,6 +2,7 @@ package dev.marisol.runtime.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.TcpStatistics;
 import dev.marisol.runtime.fault.EmulatedTcp;
 import dev.marisol.runtime.fault.NetworkFaults;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * when the iteration ends. Only what the socket does not take at once passes through Netty's queue.
  * It closes a connection whose remote end leaves too much output unread. After {@link
  * #enablePacing}, a batch may span several iterations.
+ *
+ * <p>Between hosts, a call waits to share a packet only at its client, in {@link RequestRounds}.
+ * The server may write once for each read. So its replies leave in the iteration that read their
+ * requests, carry the acknowledgement, and take no more packets than the requests did.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
@@ -34,10 +39,17 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   /** A batch of this size saves little by waiting, and may be part of a bulk transfer. */
   private static final int FULL_BATCH_BYTES = 48 << 10;
 
+  /** A server without reply credit writes after this many of the longest rounds. */
+  private static final int MAX_REPLY_WAIT_ROUNDS = 3;
+
+  /** Lets the slow replies to a few reads leave separately. */
+  private static final int MAX_REPLY_CREDIT = 4;
+
   private final NettyEventLoop loop;
   private final Channel channel;
   private final long maxUnsentBytes;
   private final Runnable flushTask = this::flushBatch;
+  private final Runnable flushRequest = this::requestFlush;
   private Consumer<ByteBuf> outputCheck = batch -> {};
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastQueuedWrite;
@@ -45,14 +57,22 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private long lastCheckNanos;
   private boolean isInBackoff;
   private @Nullable Pacing pacing;
-  private boolean isFlushScheduled;
+  private @Nullable Timer flushTimer;
+  private long flushTimerNanos;
+
+  /** The latest round in which this connection has had a request. */
+  private long roundIndex = -1;
+
+  /** The reads that no write has answered. */
+  private int replyCredit;
+
   private @Nullable NetworkFaults faults;
 
   /** Null except during a packet fault, and until its writes have been delivered. */
   private @Nullable EmulatedTcp emulatedTcp;
 
   /** {@code hasRemoteHost} is whether the connection leaves this host. */
-  private record Pacing(WritePacer pacer, LongConsumer intervalSender, boolean hasRemoteHost) {}
+  private record Pacing(WritePacer pacer, LongConsumer intervalSender, boolean hasRemoteHost, boolean isServer) {}
 
   private WriteBatcher(NettyEventLoop loop, Channel channel, long maxUnsentBytes) {
     this.loop = loop;
@@ -85,9 +105,9 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
    * @param intervalSender appends a message for the remote end's {@link #adoptInterval}, in
    *     nanoseconds
    */
-  public void enablePacing(LongConsumer intervalSender) {
+  public void enablePacing(boolean isServer, LongConsumer intervalSender) {
     pacing =
-        new Pacing(new WritePacer(loop.nanoTime()), intervalSender, Sockets.hasRemoteHost(channel));
+        new Pacing(new WritePacer(loop.nanoTime()), intervalSender, Sockets.hasRemoteHost(channel), isServer);
   }
 
   /** Applies the write interval that the remote end has sent. */
@@ -97,11 +117,27 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  /** Must follow each read of the socket, which a packet fault makes it acknowledge. */
+  /** Must follow each read of the socket, which permits a reply and needs an acknowledgement. */
   public void recordRead() {
+    replyCredit = Math.min(replyCredit + 1, MAX_REPLY_CREDIT);
+    if (buffer != null) {
+      requestFlush();
+    }
     EmulatedTcp tcp = findActiveTcp();
     if (tcp != null) {
       tcp.recordRead();
+    }
+  }
+
+  /** Must accompany each request that is appended to {@link #getBuffer}. */
+  public void recordRequest() {
+    if (pacing != null && pacing.hasRemoteHost()) {
+      RequestRounds rounds = loop.getRequestRounds();
+      rounds.recordRequest();
+      if (roundIndex != rounds.getRoundIndex()) {
+        roundIndex = rounds.getRoundIndex();
+        rounds.addConnection(flushRequest);
+      }
     }
   }
 
@@ -202,20 +238,26 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  /** Returns false, and schedules another flush, if the batch must wait. */
+  /** Returns false if the batch must wait. Its round or a timer then requests another flush. */
   private boolean tryBeginPacedWrite(Pacing current) {
     if (buffer == null || !channel.isOpen()) {
       return true;
     }
     WritePacer pacer = current.pacer();
     long nowNanos = loop.nanoTime();
-    long delayNanos =
-        pacer.getDelayNanos(
-            nowNanos, current.hasRemoteHost() ? loop.getMinWriteIntervalNanos() : 0);
-    if (delayNanos > 0 && buffer.readableBytes() < FULL_BATCH_BYTES) {
-      scheduleFlush(delayNanos);
-      return false;
+    if (buffer.readableBytes() < FULL_BATCH_BYTES) {
+      if (roundIndex == loop.getRoundIndex()) {
+        return false;
+      }
+      boolean awaitsRead = current.hasRemoteHost() && current.isServer() && replyCredit == 0;
+      long minIntervalNanos = awaitsRead ? MAX_REPLY_WAIT_ROUNDS * loop.getMaxRoundNanos() : 0;
+      long delayNanos = pacer.getDelayNanos(nowNanos, minIntervalNanos);
+      if (delayNanos > 0) {
+        scheduleFlush(nowNanos, delayNanos);
+        return false;
+      }
     }
+    replyCredit = Math.max(0, replyCredit - 1);
     long intervalNanos = pacer.recordWrite(nowNanos, () -> readStatistics(current.hasRemoteHost()));
     if (intervalNanos != WritePacer.NO_RISE) {
       current.intervalSender().accept(intervalNanos);
@@ -229,16 +271,21 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     return emulatedTcp == null ? statistics : statistics.add(emulatedTcp.getStatistics());
   }
 
-  private void scheduleFlush(long delayNanos) {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            isFlushScheduled = false;
-            requestFlush();
-          });
+  private void scheduleFlush(long nowNanos, long delayNanos) {
+    if (flushTimer != null) {
+      if (flushTimerNanos <= nowNanos + delayNanos) {
+        return;
+      }
+      flushTimer.cancel();
     }
+    flushTimerNanos = nowNanos + delayNanos;
+    flushTimer =
+        loop.schedule(
+            delayNanos,
+            () -> {
+              flushTimer = null;
+              requestFlush();
+            });
   }
 
   private @Nullable EmulatedTcp findActiveTcp() {

@@ -163,7 +163,7 @@ public final class GeneratorMain {
             .limit(scenario.gateway().eventLoopCount())
             .toList();
     clients.forEach(client -> loop.execute(client::connectIfIdle));
-    return RoundRobinCaller.combineConnections(clients, loop, RoundRobinCaller.DEFAULT_BATCH_SIZE);
+    return RoundRobinCaller.combineConnections(clients, loop::getRoundIndex);
   }
 
   private void serveCommands(BufferedReader input) throws IOException {

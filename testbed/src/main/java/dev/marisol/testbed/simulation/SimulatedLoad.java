@@ -18,6 +18,7 @@ import dev.marisol.testbed.load.WarmUpLoad;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** One load generator, on a simulated node of its own, that calls the gateways by RPC. */
@@ -109,11 +110,10 @@ final class SimulatedLoad implements LoadControl {
           portIndexes,
           cluster.listAcceptQueues(scenario.topology().getTierIndex(gateway)));
     }
-    // This one generator stands for many, whose batches would reach all loops at any time.
+    // A simulated generator writes each call at once, so each is a round of its own.
     return RoundRobinCaller.combineConnections(
         portIndexes.stream().map(port -> new RpcClient(environment, port)).toList(),
-        environment.loop(),
-        /* maxBatchSize= */ 1);
+        new AtomicLong()::incrementAndGet);
   }
 
   private Runnable bindToRunner(Runnable callback) {
