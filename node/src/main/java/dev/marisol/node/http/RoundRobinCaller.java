@@ -1,8 +1,5 @@
 package dev.marisol.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;

@@ -73,7 +73,8 @@ public final class PollSchedules {
     };
   }
 
-  private PollSchedule createSchedule(int requestsPerWrite, int periodCount, double... periodFractions) {
+  private PollSchedule createSchedule(
+      int requestsPerWrite, int periodCount, double... periodFractions) {
     if (periodNanos == 0) {
       return PollSchedule.IMMEDIATE;
     }
@@ -82,6 +83,7 @@ public final class PollSchedules {
         Arrays.stream(periodFractions)
             .mapToObj(fraction -> Math.round(fraction * periodNanos))
             .toList(),
-        new PollSchedule.WriteLimits(requestsPerWrite, Math.round(MAX_ROUND_PERIODS * periodNanos)));
+        new PollSchedule.WriteLimits(
+            requestsPerWrite, Math.round(MAX_ROUND_PERIODS * periodNanos)));
   }
 }

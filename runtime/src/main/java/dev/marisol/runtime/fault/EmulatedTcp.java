@@ -62,6 +62,9 @@ public final class EmulatedTcp {
     State state = State.UNSENT;
     int byteCount;
 
+    /** Whether its latest packet was. Otherwise the remote end reports a repeat as a duplicate. */
+    boolean wasDropped;
+
     // The numbers of the first and the latest packet that carried this segment.
     long firstPacketNumber = Long.MAX_VALUE;
     long packetNumber;
@@ -172,7 +175,7 @@ public final class EmulatedTcp {
   }
 
   private void transmitSegment(Segment segment) {
-    if (segment.state != State.UNSENT) {
+    if (segment.wasDropped) {
       retransmissionCount++;
     }
     if (segment.state != State.IN_FLIGHT) {
@@ -183,6 +186,7 @@ public final class EmulatedTcp {
     segment.firstPacketNumber = Math.min(segment.firstPacketNumber, packetNumber);
     segment.packetNumber = packetNumber;
     long waitNanos = sendPacket();
+    segment.wasDropped = waitNanos == PacketQueue.DROPPED;
     if (waitNanos == 0) {
       recordArrival(segment, packetNumber, 0);
       return;

@@ -1,9 +1,7 @@
 package dev.marisol.runtime.netty;
 
 import static dev.marisol.runtime.TcpStatistics.MAX_RETRANSMISSIONS;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.marisol.runtime.TcpStatistics;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -304,15 +302,6 @@ public final class Sockets {
         && channel.localAddress() instanceof InetSocketAddress local
         && !remote.getAddress().isLoopbackAddress()
         && !remote.getAddress().equals(local.getAddress());
-  }
-
-  /** Reads {@code TCP_INFO}, at the cost of a system call. Without epoll, returns NONE. */
-  static TcpStatistics readStatistics(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel socket && socket.isActive())) {
-      return TcpStatistics.NONE;
-    }
-    EpollTcpInfo info = socket.tcpInfo();
-    return new TcpStatistics(info.totalRetrans(), MICROSECONDS.toNanos(info.rtt()), info.unacked());
   }
 
   public static boolean supportsUnixSockets() {

@@ -72,7 +72,8 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private @Nullable EmulatedTcp emulatedTcp;
 
   /** {@code hasRemoteHost} is whether the connection leaves this host. */
-  private record Pacing(WritePacer pacer, LongConsumer intervalSender, boolean hasRemoteHost, boolean isServer) {}
+  private record Pacing(
+      WritePacer pacer, LongConsumer intervalSender, boolean hasRemoteHost, boolean isServer) {}
 
   private WriteBatcher(NettyEventLoop loop, Channel channel, long maxUnsentBytes) {
     this.loop = loop;
@@ -107,7 +108,11 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
    */
   public void enablePacing(boolean isServer, LongConsumer intervalSender) {
     pacing =
-        new Pacing(new WritePacer(loop.nanoTime()), intervalSender, Sockets.hasRemoteHost(channel), isServer);
+        new Pacing(
+            new WritePacer(loop.nanoTime()),
+            intervalSender,
+            Sockets.hasRemoteHost(channel),
+            isServer);
   }
 
   /** Applies the write interval that the remote end has sent. */
@@ -267,7 +272,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   /** Within one host, TCP retransmits only to a process that does not read. */
   private TcpStatistics readStatistics(boolean hasRemoteHost) {
-    TcpStatistics statistics = hasRemoteHost ? Sockets.readStatistics(channel) : TcpStatistics.NONE;
+    TcpStatistics statistics = hasRemoteHost ? TcpInfo.readStatistics(channel) : TcpStatistics.NONE;
     return emulatedTcp == null ? statistics : statistics.add(emulatedTcp.getStatistics());
   }
 

@@ -3,6 +3,7 @@ package dev.marisol.runtime.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.TcpStatistics;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /**
@@ -13,11 +14,14 @@ import java.util.function.Supplier;
  * the interval follows what TCP reports about the connection:
  *
  * <ul>
- *   <li>After a retransmission it doubles, from 4 ms up to 32 ms.
- *   <li>While packets queue it is at least half the round trip, up to 100 ms. A deep queue then
- *       holds two or three packets of each connection.
+ *   <li>After a loss it doubles, from 4 ms up to 32 ms.
+ *   <li>While packets queue it is at least half their delay, up to 100 ms. A deep queue then holds
+ *       two or three packets of each connection.
  *   <li>It halves in each half second. With 1% loss in both directions it settles near 10 ms.
  * </ul>
+ *
+ * <p>A host that stalls also causes retransmissions and long round trips, which fewer packets would
+ * not prevent. So both count only if they outlast the next samples.
  *
  * <p>The remote end is told of each rise and adopts it, since its writes cost this host
  * acknowledgements. A write that follows a longer silence than the interval is never delayed.
@@ -42,6 +46,11 @@ public final class WritePacer {
    */
   private static final int MIN_QUEUED_PACKETS = 3;
 
+  /**
+   * A queue must show in this many samples in a row. The smoothed delay of a stall fades sooner.
+   */
+  private static final int QUEUE_SAMPLE_COUNT = 3;
+
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final double HALF_LIFE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -51,7 +60,13 @@ public final class WritePacer {
   private long decayedNanos;
   private long sampledNanos;
   private long writtenNanos;
-  private long retransmissionCount;
+  private long lossCount;
+  private long previousRetransmissionCount;
+
+  /** The queue delays of the latest samples, as a ring buffer. */
+  private final long[] queueDelayNanos = new long[QUEUE_SAMPLE_COUNT];
+
+  private int sampleIndex;
 
   public WritePacer(long nowNanos) {
     decayedNanos = nowNanos;
@@ -86,15 +101,20 @@ public final class WritePacer {
     sampledNanos = nowNanos;
     decayInterval(nowNanos);
     long previousNanos = intervalNanos;
+    sampleIndex = (sampleIndex + 1) % QUEUE_SAMPLE_COUNT;
+    queueDelayNanos[sampleIndex] = statistics.queueDelayNanos();
     if (statistics.inFlightCount() >= MIN_QUEUED_PACKETS) {
-      raiseInterval(statistics.roundTripNanos() / 2);
+      raiseInterval(Arrays.stream(queueDelayNanos).min().orElseThrow() / 2);
     }
-    if (statistics.retransmissionCount() > retransmissionCount) {
+    // By the next sample, the remote end has reported a needless retransmission as a duplicate.
+    long newLossCount = Math.min(previousRetransmissionCount, statistics.retransmissionCount());
+    if (newLossCount > lossCount) {
       raiseInterval(
           Math.min(
               MAX_LOSS_INTERVAL_NANOS, Math.max(FIRST_LOSS_INTERVAL_NANOS, 2 * previousNanos)));
     }
-    retransmissionCount = statistics.retransmissionCount();
+    lossCount = newLossCount;
+    previousRetransmissionCount = statistics.retransmissionCount();
     return intervalNanos > previousNanos ? intervalNanos : NO_RISE;
   }
 

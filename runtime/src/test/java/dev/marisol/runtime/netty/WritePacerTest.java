@@ -20,9 +20,10 @@ class WritePacerTest {
 
   @Test
   void retransmissionsDoubleTheIntervalUpToItsLimitAndItThenDecays() {
-    assertThat(writeAfter(20, new TcpStatistics(1, 0, 0))).isEqualTo(4);
-    assertThat(writeAfter(20, new TcpStatistics(2, 0, 0))).isCloseTo(8, within(0.3));
-    for (int count = 3; count < 10; count++) {
+    assertThat(writeAfter(20, new TcpStatistics(1, 0, 0))).isZero();
+    assertThat(writeAfter(20, new TcpStatistics(2, 0, 0))).isEqualTo(4);
+    assertThat(writeAfter(20, new TcpStatistics(3, 0, 0))).isCloseTo(8, within(0.3));
+    for (int count = 4; count <= 10; count++) {
       writeAfter(20, new TcpStatistics(count, 0, 0));
     }
     TcpStatistics last = new TcpStatistics(10, 0, 0);
@@ -34,13 +35,23 @@ class WritePacerTest {
   @Test
   void longRoundTripCountsOnlyIfDelayedAcknowledgementsCannotExplainIt() {
     long roundTripNanos = MILLISECONDS.toNanos(40);
-    assertThat(writeAfter(20, new TcpStatistics(0, roundTripNanos, 2))).isZero();
+    for (int index = 0; index < 3; index++) {
+      assertThat(writeAfter(20, new TcpStatistics(0, roundTripNanos, 2))).isZero();
+    }
     assertThat(writeAfter(20, new TcpStatistics(0, roundTripNanos, 3))).isEqualTo(20);
   }
 
   @Test
+  void stallOfAHostIsNeitherLossNorQueue() {
+    assertThat(writeAfter(20, new TcpStatistics(1, MILLISECONDS.toNanos(40), 10))).isZero();
+    assertThat(writeAfter(20, new TcpStatistics(0, MILLISECONDS.toNanos(12), 3))).isZero();
+    assertThat(writeAfter(20, new TcpStatistics(0, MILLISECONDS.toNanos(1), 3))).isZero();
+  }
+
+  @Test
   void announcesItsOwnRiseButNotAnAdoptedOne() {
-    long timeNanos = MILLISECONDS.toNanos(20);
+    writeAfter(20, new TcpStatistics(1, 0, 0));
+    long timeNanos = MILLISECONDS.toNanos(40);
     assertThat(pacer.recordWrite(timeNanos, () -> new TcpStatistics(1, 0, 0)))
         .isEqualTo(MILLISECONDS.toNanos(4));
     pacer.adoptInterval(timeNanos, MILLISECONDS.toNanos(50));

@@ -569,9 +569,12 @@ class BrokenPromisesTest {
       value = "A refusal waits for the retransmission of a lost packet",
       withExceptions = AssertionError.class)
   void overloadedGatewayRefusesInTimeUnderPacketLoss() throws Exception {
-    assertPromiseHolds(
-        Promise.SHED_LATENCY,
-        """
+    // One seed may lose no packet whose repair takes over 50 ms.
+    for (int seed = 1; seed <= 5; seed++) {
+      assertPromiseHolds(
+          Promise.SHED_LATENCY,
+          """
+        seed: %d
         duration: 1s
         recovery_window: 3s
         topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
@@ -581,7 +584,9 @@ class BrokenPromisesTest {
         faults:
           - {at: 3s, type: surge, factor: 3, duration: 4s}
           - {at: 3s, type: packet_loss, target: gateway, share: 0.05, duration: 4s}
-        """);
+        """
+              .formatted(seed));
+    }
   }
 
   @Test
