@@ -78,16 +78,6 @@ public final class EventLoopQueue {
   /** The time constant of the drain rate, and the most that a pause counts as. */
   private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-  static final double FLOOR = Double.parseDouble(System.getProperty("floor", "0.1"));
-  static final double DECAY = Double.parseDouble(System.getProperty("decay", "2.5")) * 1e9;
-  static final double HOLD = Double.parseDouble(System.getProperty("hold", "0")) * 1e9;
-  private long standingNanos, lastSliceEndCpuNanos;
-  private double stalledShare;
-  static final double RECOVER = Double.parseDouble(System.getProperty("recover", "10"));
-  static final double TAU = Double.parseDouble(System.getProperty("tau", "0.5")) * 1e9;
-  static final double CAP = Double.parseDouble(System.getProperty("cap", "0.1")) * 1e9;
-  private double limitFactor = 1;
-
   private final LoopState loop;
   private final QueueDelayLimit limit;
   private final long maxOtherWaitNanos;
@@ -137,7 +127,6 @@ public final class EventLoopQueue {
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     overloadEndNanos = loop.readClock();
     manySocketsEndNanos = overloadEndNanos;
-    lastSliceEndNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -214,11 +203,7 @@ public final class EventLoopQueue {
   private void beginDraining() {
     isDraining = true;
     isCatchingUp = true;
-    long idleNanos = loop.readClock() - lastSliceEndNanos;
-    standingNanos = (long) Math.max(0, standingNanos - RECOVER * idleNanos);
-    stalledShare *= StrictMath.exp(-idleNanos / TAU);
     lastSliceEndNanos = loop.readClock();
-    lastSliceEndCpuNanos = loop.getCpuNanos();
     loop.executeAfterPoll(iterationTask);
   }
 
@@ -237,8 +222,7 @@ public final class EventLoopQueue {
             : Math.max(0, maxOtherWaitNanos - context.deadline().getElapsedNanos());
     double maxWaitNanos =
         limit.getMaxWaitNanos(context.priority(), context.deadline(), 0, usefulNanos);
-    double factor = context.priority().isCritical() ? 1 : limitFactor;
-    return (long) (factor * Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context)));
+    return (long) Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context));
   }
 
   private void endIteration() {
@@ -257,7 +241,6 @@ public final class EventLoopQueue {
         recentTaskCount = 0;
       }
       nanosPerTask = 0;
-      limitFactor = 1;
       maxOtherLength = MAX_LENGTH;
       maxSlotCount = Long.MAX_VALUE;
       slotCount = Long.MAX_VALUE;
@@ -280,18 +263,6 @@ public final class EventLoopQueue {
     }
     long nowNanos = loop.readClock();
     long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
-    long cpuNanos = loop.getCpuNanos();
-    if (TAU > 0 && loop.getCpuShare() >= 1) {
-      long ranNanos = Math.min(cpuNanos - lastSliceEndCpuNanos, nowNanos - lastSliceEndNanos);
-      long stalledNanos = nowNanos - lastSliceEndNanos - ranNanos;
-      stalledShare *= StrictMath.exp(-ranNanos / TAU);
-      stalledShare = 1 - (1 - stalledShare) * StrictMath.exp(-Math.min(stalledNanos, CAP) / TAU);
-      isCatchingUp |= stalledNanos > 15_000_000;
-      elapsedNanos = Math.min(ranNanos, RATE_WINDOW_NANOS);
-    } else {
-      stalledShare = 0;
-    }
-    lastSliceEndCpuNanos = cpuNanos;
     lastSliceEndNanos = nowNanos;
     // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
     // backlog does not.
@@ -299,13 +270,11 @@ public final class EventLoopQueue {
         isCatchingUp
             ? (double) Math.min(elapsedNanos, nowNanos - startNanos) / loop.getCpuShare()
             : (double) elapsedNanos;
-    standingNanos = (long) Math.min(HOLD + DECAY, standingNanos + elapsedNanos);
-    limitFactor = Math.min(1, Math.max(FLOOR, 1 - (standingNanos - HOLD) / DECAY));
     isCatchingUp &= isBehind;
     double decay = StrictMath.exp(-sampleNanos / RATE_WINDOW_NANOS);
     recentNanos = decay * recentNanos + sampleNanos;
     recentTaskCount = decay * recentTaskCount + taskCount;
-    nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount)) / (1 - stalledShare);
+    nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
     unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
     demotedReservedCount = 0;
