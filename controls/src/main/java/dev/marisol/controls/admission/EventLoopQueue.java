@@ -14,8 +14,9 @@ import java.util.Queue;
  * <p>A loop that serves requests as it reads them leaves its backlog in the sockets, where a
  * request is late before it can be refused. So once the loop lags, it only queues what it reads,
  * and serves the queue for one time slice between polls. A request is admitted if its predicted
- * wait, the queue length over the measured drain rate, is within the {@link QueueDelayLimit}.
- * Critical requests go first, and wait only for each other. Confined to the loop.
+ * wait, the queue length over the measured drain rate, is within the {@link QueueDelayLimit}. That
+ * limit falls while the queue does not drain; see {@link StandingQueueTracker}. Critical requests
+ * go first, and wait only for each other. Confined to the loop.
  */
 public final class EventLoopQueue {
   /** Longer than an iteration of a loop that keeps up. */
@@ -62,6 +63,9 @@ public final class EventLoopQueue {
   /** An overload that has filled the queue is no burst, and gains nothing from a long queue. */
   static final int MAX_LENGTH_AFTER_OVERFLOW = MAX_LENGTH / 4;
 
+  /** Of the length limit. Retries that other loops refused must not displace first attempts. */
+  private static final double RETRY_LENGTH_SHARE = 0.5;
+
   /** A request has aged when it is decoded. At the whole limit, it would often be refused then. */
   private static final double SLOT_SHARE = 0.9;
 
@@ -84,6 +88,7 @@ public final class EventLoopQueue {
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
+  private final StandingQueueTracker standing = new StandingQueueTracker();
   private boolean isDraining;
   private boolean isCatchingUp;
   private int maxOtherLength = MAX_LENGTH;
@@ -127,6 +132,7 @@ public final class EventLoopQueue {
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     overloadEndNanos = loop.readClock();
     manySocketsEndNanos = overloadEndNanos;
+    lastSliceEndNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -203,7 +209,9 @@ public final class EventLoopQueue {
   private void beginDraining() {
     isDraining = true;
     isCatchingUp = true;
-    lastSliceEndNanos = loop.readClock();
+    long nowNanos = loop.readClock();
+    standing.recordUnqueuedTime(nowNanos - lastSliceEndNanos);
+    lastSliceEndNanos = nowNanos;
     loop.executeAfterPoll(iterationTask);
   }
 
@@ -222,7 +230,8 @@ public final class EventLoopQueue {
             : Math.max(0, maxOtherWaitNanos - context.deadline().getElapsedNanos());
     double maxWaitNanos =
         limit.getMaxWaitNanos(context.priority(), context.deadline(), 0, usefulNanos);
-    return (long) Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context));
+    double factor = context.priority().isCritical() ? 1 : standing.getLimitFactor();
+    return (long) (factor * Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context)));
   }
 
   private void endIteration() {
@@ -264,6 +273,7 @@ public final class EventLoopQueue {
     long nowNanos = loop.readClock();
     long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
     lastSliceEndNanos = nowNanos;
+    standing.recordQueuedTime(elapsedNanos);
     // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
     // backlog does not.
     double sampleNanos =
@@ -324,7 +334,7 @@ public final class EventLoopQueue {
     if (priority.isDemoted()) {
       return (int) (Math.min(1, share) * MAX_LENGTH_AFTER_OVERFLOW);
     }
-    return context.isRetry() ? maxOtherLength : (int) (Math.max(1, share) * maxOtherLength);
+    return (int) ((context.isRetry() ? RETRY_LENGTH_SHARE : Math.max(1, share)) * maxOtherLength);
   }
 
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */

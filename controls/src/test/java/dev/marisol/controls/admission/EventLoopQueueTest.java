@@ -49,6 +49,30 @@ class EventLoopQueueTest {
     assertThat(criticalRefusalCount).isZero();
   }
 
+  @Test
+  void shortensAQueueThatDoesNotDrainAndRestoresItsLimitAfterwards() {
+    offerLoad(2 * CAPACITY, 3 * SECOND);
+
+    assertThat(queue.getBacklogNanos()).isBetween(30 * MILLISECOND, 80 * MILLISECOND);
+    assertThat(queue.tryReserveSlot(/* isRetry= */ true)).isFalse();
+
+    offerLoad(CAPACITY / 2, SECOND);
+    refusalCount = 0;
+    pauseLoop(300 * MILLISECOND);
+    offerLoad(CAPACITY / 2, SECOND);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void retriesLeaveRoomForFirstAttemptsWhereTheLengthIsTheLimit() {
+    lagNanos = SECOND;
+
+    assertThat(fillQueue(RequestContext.DEFAULT.asRetry()))
+        .isEqualTo(EventLoopQueue.MAX_LENGTH / 2);
+    assertThat(fillQueue()).isEqualTo(EventLoopQueue.MAX_LENGTH / 2);
+  }
+
   /** The model sleeps after each iteration for as long as its share of the CPU requires. */
   @ParameterizedTest
   @ValueSource(doubles = {0.02, 0.1, 0.5})
@@ -156,15 +180,19 @@ class EventLoopQueueTest {
     assertThat(fillQueue()).isEqualTo(EventLoopQueue.MAX_LENGTH);
   }
 
-  /** Returns the number of admitted tasks. Each takes 1 microsecond, so no time limit applies. */
   private int fillQueue() {
+    return fillQueue(RequestContext.DEFAULT);
+  }
+
+  /** Returns the number of admitted tasks. Each takes 1 microsecond, so no time limit applies. */
+  private int fillQueue(RequestContext context) {
     Runnable task =
         () -> {
           nowNanos += 1000;
           answerCount++;
         };
     int admittedCount = 0;
-    while (queue.tryEnqueue(RequestContext.DEFAULT, task)) {
+    while (queue.tryEnqueue(context, task)) {
       admittedCount++;
     }
     return admittedCount;
