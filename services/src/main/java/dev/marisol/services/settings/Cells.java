@@ -15,11 +15,19 @@ import java.util.stream.IntStream;
  * journal/cells.md.
  */
 public record Cells(Topology topology) {
+  /** The number of zones that cells are designed for. */
+  public static final int ZONE_COUNT = 3;
+
+  /** The fewest gateways and booking nodes in a cell of the default count: two in each zone. */
+  private static final int MIN_DEFAULT_SIZE = 2 * ZONE_COUNT;
+
   /**
-   * The fewest gateways and booking nodes in a cell of the default count. That is two in each of
-   * three zones.
+   * Returns whether two gateways, named by their index within the tier, are in one zone when a
+   * chain runs in {@link #ZONE_COUNT} equal zones.
    */
-  private static final int MIN_DEFAULT_SIZE = 6;
+  public static boolean shareZone(int gateway, int otherGateway) {
+    return gateway % ZONE_COUNT == otherGateway % ZONE_COUNT;
+  }
 
   /** Returns the cell count of a topology that does not state one. */
   public static int getDefaultCount(int gatewayCount, int bookingNodeCount) {

@@ -3,6 +3,7 @@ package dev.marisol.testbed.hosts;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -93,6 +94,7 @@ final class ZonePlacement {
                   candidate -> 0 - laterOverlapsByZone.getOrDefault(zones.get(candidate), 0.0),
                   candidate -> tierCounts[candidate],
                   candidate -> tierCountsByZone.getOrDefault(zones.get(candidate), 0),
+                  candidate -> isInExpectedZone(node, candidate) ? 0 : 1,
                   candidate -> nodeCounts[candidate],
                   candidate -> Math.floorMod(candidate - rotation, zones.size())));
       hostsByNode.put(node, host);
@@ -116,6 +118,16 @@ final class ZonePlacement {
         .filter(other -> other != index)
         .map(other -> topology.getNodeIndex(tier, other))
         .toList();
+  }
+
+  /** Riders take the zone of a gateway from its index; see {@link Cells#shareZone}. */
+  private boolean isInExpectedZone(int node, int host) {
+    if (topology.getTier(node) != Tier.GATEWAY) {
+      return true;
+    }
+    int firstNode =
+        topology.getNodeIndex(Tier.GATEWAY, topology.getTierIndex(node) % Cells.ZONE_COUNT);
+    return zones.get(host).equals(zones.get(hostsByNode.getOrDefault(firstNode, host)));
   }
 
   /** Returns the host with the lowest {@code costs}, of which each breaks the ties of the last. */

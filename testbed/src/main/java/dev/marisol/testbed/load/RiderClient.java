@@ -159,6 +159,7 @@ final class RiderClient {
     private @Nullable OpenAttempt endedAttempt;
 
     private boolean mayHaveReachedStore;
+    private boolean wasShed;
     private boolean answered;
     private boolean waitlisted;
     private boolean counted;
@@ -317,20 +318,24 @@ final class RiderClient {
           Outcome outcome, @Nullable Message reply, @Nullable List<Integer> route, long endNanos) {
         openCount--;
         openAttemptCount--;
+        boolean isLatest = attemptIndex == attemptCount - 1;
         boolean wasAnswered = answered;
         answered |= outcome.isAnswer();
         waitlisted |= observer != null && observer.onAttemptEnded(outcome, reply);
         if (answered || waitlisted) {
           scheduleAttempt(RiderPolicy.NEVER, endNanos);
-        } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
+        } else if (reply == Refusal.LOCAL_SHED && !wasShed && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
-          if (policy.failover()) {
-            nextGateway = routes.selectGatewayAfterShed(arrival, nextGateway);
+          if (isLatest) {
+            if (policy.failover()) {
+              nextGateway = routes.selectGatewayAfterShed(arrival, nextGateway);
+            }
+            scheduleRetry(Outcome.UNAVAILABLE, endNanos);
           }
-          scheduleRetry(Outcome.UNAVAILABLE, endNanos);
-        } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
+        } else if (isLatest || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);
         }
+        wasShed |= outcome == Outcome.SHED;
         boolean last = openCount == 0 && timer == null && !isQueued();
         Attempt ended =
             new Attempt(

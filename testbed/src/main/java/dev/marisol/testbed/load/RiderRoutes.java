@@ -11,6 +11,7 @@ import dev.marisol.services.settings.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -19,11 +20,14 @@ import java.util.stream.IntStream;
  * gateway's health. Gateways are named by their index within the tier. Confined to one loop.
  */
 final class RiderRoutes {
+  /** The gateways of its key's cell that a rider tries before any other: one in each zone. */
+  private static final int MAX_TRIES_IN_CELL = Cells.ZONE_COUNT;
+
   /**
-   * The gateways of its key's cell that a rider tries before any other. A cell of six has two in
-   * each of three zones, so the third is never in a zone that has failed twice.
+   * In a smaller cell, skipping a failed gateway's zone would leave its riders too few gateways.
+   * Four tries cover nearly all of such a cell in any order.
    */
-  private static final int MAX_TRIES_IN_CELL = 3;
+  private static final int MIN_ZONED_CELL_SIZE = 2 * Cells.ZONE_COUNT;
 
   private final Topology topology;
   private final Cells cells;
@@ -92,13 +96,23 @@ final class RiderRoutes {
 
   /**
    * Returns the gateway that follows {@code gateway}, which was try number {@code tryCount}. A
-   * rider visits the others of the cell in turn, from a seeded one, so that a failed gateway's
-   * riders spread evenly. After {@link #MAX_TRIES_IN_CELL} it visits all gateways in turn, from one
-   * of an adjacent cell.
+   * rider visits a seeded gateway in each other zone of the cell, so the loss of a zone and of one
+   * more machine costs it at most two tries. It then visits all gateways in turn, from one of an
+   * adjacent cell if there is any. See journal/zone-loss.md.
    */
   int selectNextGateway(Arrival arrival, int gateway, int tryCount) {
     int[] cellGateways = gatewaysByCell[cells.getCellOfKey(arrival.key())];
     int count = cellGateways.length;
+    int firstGateway = selectFirstGateway(arrival);
+    long hash = HashCommon.murmurHash3(arrival.requestId());
+    boolean isZoned = count >= MIN_ZONED_CELL_SIZE;
+    if (isZoned && tryCount < MAX_TRIES_IN_CELL) {
+      return selectInOtherZone(
+          cellGateways,
+          firstGateway,
+          gateway,
+          tryCount == 1 ? hash : HashCommon.mix(hash) >>> Integer.SIZE);
+    }
     int current = Arrays.binarySearch(cellGateways, gateway);
     if (cells.getCount() > 1) {
       int maxTryCount = Math.min(MAX_TRIES_IN_CELL, count);
@@ -107,26 +121,68 @@ final class RiderRoutes {
             (positions[findServingGateway(gateway)] + 1) % servingGateways.length];
       }
       if (tryCount == maxTryCount) {
-        return selectAdjacentGateway(arrival);
+        // The zone of the first try is the most likely to be lost.
+        return selectAdjacentGateway(arrival, gateway);
       }
     }
-    int first = Arrays.binarySearch(cellGateways, selectFirstGateway(arrival));
     if (count == 1 || current < 0) {
-      return cellGateways[first];
+      return firstGateway;
     }
+    int first = Arrays.binarySearch(cellGateways, firstGateway);
     int offset =
-        current == first
-            ? Math.floorMod(HashCommon.murmurHash3(arrival.requestId()), count - 1)
-            : Math.floorMod(current - first, count) % (count - 1);
-    return cellGateways[(first + 1 + offset) % count];
+        current == first ? Math.floorMod(hash, count - 1) : Math.floorMod(current - first, count);
+    int next = selectOther(cellGateways, first, offset);
+    boolean isSecondTry =
+        isZoned && next == selectInOtherZone(cellGateways, firstGateway, firstGateway, hash);
+    return isSecondTry ? selectOther(cellGateways, first, offset + 1) : next;
+  }
+
+  /** Returns the gateway {@code offset + 1} after that at {@code firstIndex}, which it skips. */
+  private static int selectOther(int[] candidates, int firstIndex, int offset) {
+    return candidates[(firstIndex + 1 + offset % (candidates.length - 1)) % candidates.length];
+  }
+
+  /** Returns a candidate that shares its zone with neither of two gateways that were tried. */
+  private static int selectInOtherZone(
+      int[] candidates, int firstGateway, int lastGateway, long hash) {
+    return selectPreferred(
+        candidates,
+        hash,
+        candidate ->
+            candidate == firstGateway || candidate == lastGateway
+                ? 0
+                : Cells.shareZone(candidate, firstGateway)
+                        || Cells.shareZone(candidate, lastGateway)
+                    ? 1
+                    : 2);
+  }
+
+  /** Returns the one that {@code hash} selects of the candidates with the highest preference. */
+  private static int selectPreferred(int[] candidates, long hash, IntUnaryOperator preference) {
+    int maxPreference = Integer.MIN_VALUE;
+    int preferredCount = 0;
+    for (int candidate : candidates) {
+      int value = preference.applyAsInt(candidate);
+      if (value > maxPreference) {
+        maxPreference = value;
+        preferredCount = 0;
+      }
+      preferredCount += value == maxPreference ? 1 : 0;
+    }
+    int index = -1;
+    for (int skipCount = Math.floorMod(hash, preferredCount); skipCount >= 0; ) {
+      skipCount -= preference.applyAsInt(candidates[++index]) == maxPreference ? 1 : 0;
+    }
+    return candidates[index];
   }
 
   /**
-   * Returns the gateway for the retry of a first attempt that its gateway shed. One popular key can
+   * Returns the gateway for the retry of an attempt that its gateway shed. One popular key can
    * overload all gateways of a cell, so that is {@code nextGateway} only if there is no other cell.
+   * Otherwise it is in the same zone, which the rider has not tried.
    */
   int selectGatewayAfterShed(Arrival arrival, int nextGateway) {
-    return cells.getCount() == 1 ? nextGateway : selectAdjacentGateway(arrival);
+    return cells.getCount() == 1 ? nextGateway : selectAdjacentGateway(arrival, nextGateway);
   }
 
   /** Returns a gateway of a cell that has keys of {@code shard}. {@code offset} selects which. */
@@ -139,20 +195,19 @@ final class RiderRoutes {
   }
 
   /**
-   * Returns a seeded gateway of the two cells beside that of the arrival's key, but not of that.
+   * Returns a seeded gateway of the two cells beside that of the arrival's key, but not of that. If
+   * possible, it is in the zone of {@code zoneGateway}.
    */
-  private int selectAdjacentGateway(Arrival arrival) {
+  private int selectAdjacentGateway(Arrival arrival, int zoneGateway) {
     int cell = cells.getCellOfKey(arrival.key());
     long hash = HashCommon.murmurHash3(~arrival.requestId());
-    int[] candidates = gatewaysByCell[Math.floorMod(cell + (hash < 0 ? -1 : 1), cells.getCount())];
-    int gateway = candidates[0];
-    for (int step = 0; step < candidates.length; step++) {
-      gateway = candidates[Math.floorMod(hash + step, candidates.length)];
-      if (Arrays.binarySearch(gatewaysByCell[cell], gateway) < 0) {
-        break;
-      }
-    }
-    return gateway;
+    return selectPreferred(
+        gatewaysByCell[Math.floorMod(cell + (hash < 0 ? -1 : 1), cells.getCount())],
+        hash,
+        candidate ->
+            Arrays.binarySearch(gatewaysByCell[cell], candidate) >= 0
+                ? 0
+                : Cells.shareZone(candidate, zoneGateway) ? 2 : 1);
   }
 
   /** Returns {@code gateway} if it gets traffic, and otherwise one that does. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -155,6 +156,32 @@ class HostListTest {
                 .toList();
         assertThat(zones)
             .allMatch(zone -> Collections.frequency(zones, zone) <= (zones.size() + 1) / 2);
+      }
+    }
+  }
+
+  @Property(seed = "1", tries = 40)
+  void gatewaysAreInTheZonesThatRidersExpect(
+      @ForAll @IntRange(min = 1, max = 5) int hostsPerZone,
+      @ForAll @IntRange(min = 6, max = 40) int gatewayCount,
+      @ForAll @IntRange(min = 6, max = 40) int bookingCount,
+      @ForAll @IntRange(min = 1, max = 7) int shardCount,
+      @ForAll boolean hasFiveReplicas) {
+    List<String> entries = new ArrayList<>();
+    for (int zone = 0; zone < 3; zone++) {
+      entries.addAll(Collections.nCopies(hostsPerZone, "host@" + zone));
+    }
+    HostList list = createList(entries, 10000);
+    Topology topology =
+        new Topology(gatewayCount, bookingCount, 7, shardCount, hasFiveReplicas ? 5 : 3);
+
+    List<Integer> hosts = list.assignNodes(topology);
+
+    List<String> zones = hosts.subList(0, gatewayCount).stream().map(list.zones()::get).toList();
+    for (int gateway = 0; gateway < gatewayCount; gateway++) {
+      for (int other = 0; other < gateway; other++) {
+        assertThat(zones.get(gateway).equals(zones.get(other)))
+            .isEqualTo(Cells.shareZone(gateway, other));
       }
     }
   }
