@@ -79,8 +79,7 @@ public final class LiveLoad {
                     cluster,
                     scenario.topology(),
                     scaler::hasNode,
-                    new WarmUpPlan(scenario, group::sumCpuNanos, load::sumSkippedCounts)
-                        .listSteps(controls)));
+                    WarmUpPlan.createForHost(scenario, group, load).listSteps(controls)));
   }
 
   /**

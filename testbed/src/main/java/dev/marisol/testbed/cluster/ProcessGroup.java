@@ -145,6 +145,10 @@ public final class ProcessGroup implements AutoCloseable {
     }
   }
 
+  synchronized int countRunningProcesses() {
+    return (int) processes.stream().filter(Process::isAlive).count();
+  }
+
   /** Returns the user plus system time of the running children. */
   synchronized long sumCpuNanos() {
     return processes.stream()

@@ -255,7 +255,7 @@ public final class ProcessRunner implements ChainRunner {
         var unused = load.getEndNanos().thenAccept(watchdog::limitFinalSteps);
       }
       List<WarmUpStep> warmUpSteps =
-          new WarmUpPlan(scenario, group::sumCpuNanos, load::sumSkippedCounts).listSteps(controls);
+          WarmUpPlan.createForHost(scenario, group, load).listSteps(controls);
       runSequence(
           context,
           new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),

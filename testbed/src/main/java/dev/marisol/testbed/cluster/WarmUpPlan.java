@@ -8,14 +8,25 @@ import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The traffic that makes the JVMs compile their request paths. The rate rises in steps, and stays
- * at a step while the chain cannot carry it or compiling keeps the cores full. See
- * journal/warm-up.md.
+ * at a step while the chain cannot carry it or compiling keeps the cores full. All repeats share
+ * one time budget, which depends on the host's size and not on its speed. See journal/warm-up.md.
  */
 final class WarmUpPlan {
+  /** What the plan reads of this host. */
+  interface HostMeter {
+    long getTimeNanos();
+
+    /** Returns the total CPU time of the host's nodes and generators. */
+    long getCpuNanos();
+
+    /** Returns the arrivals that the host's generators have skipped so far. */
+    long getSkippedCount();
+  }
+
   /** Makes the store fast enough for an empty cache. */
   private static final double FAST = 0.02;
 
@@ -24,19 +35,19 @@ final class WarmUpPlan {
 
   private static final Duration SHORT_PASS = Duration.ofMillis(500);
   private static final Duration MEDIUM_PASS = Duration.ofSeconds(1);
-  private static final Duration LONG_PASS = Duration.ofSeconds(3);
+  private static final Duration LONG_PASS = Duration.ofMillis(1500);
   private static final Duration OVERLOAD_DURATION = Duration.ofMillis(300);
 
   /** A store that is this much slower collapses a chain without controls within a second. */
   private static final double COLLAPSE_SLOWDOWN = 10;
 
-  /** With the default timeouts, the riders' last retries begin and the sockets fill by then. */
-  private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(5);
+  /** With the default timeouts, the pools are full and the gateways retry for most of this time. */
+  private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(2);
 
-  /** With the default delay, the refreshes of the first failed requests are retried by then. */
-  private static final Duration REFRESHED_COLLAPSE_DURATION = Duration.ofSeconds(11);
+  /** The CPU time that an average process's compilers may need beyond the steps' first passes. */
+  private static final Duration REPEAT_CPU_PER_PROCESS = Duration.ofSeconds(2);
 
-  private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration MAX_REPEAT_BUDGET = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
   private static final double MAX_SKIPPED_SHARE = 0.05;
@@ -47,56 +58,78 @@ final class WarmUpPlan {
   /** The highest rate of the scenario's profile. */
   private final double requestRate;
 
-  private final boolean hasRefreshes;
-  private final LongSupplier cpuNanos;
-  private final LongSupplier skippedCount;
-  private final long startNanos = System.nanoTime();
-  private final int coreCount = CoreSet.countUsableCores();
-  private long previousNanos = startNanos;
+  private final int coreCount;
+  private final HostMeter host;
+
+  /** What is left of the time by which the steps may exceed one pass each. */
+  private long repeatBudgetNanos;
+
+  private @Nullable WarmUpLoad previousLoad;
+  private long previousNanos;
   private long previousCpuNanos;
   private long previousSkippedCount;
   private double utilization;
 
-  /**
-   * Creates a plan that starts now.
-   *
-   * @param cpuNanos the total CPU time of this host's processes
-   * @param skippedCount the arrivals that this host's generators have skipped so far
-   */
-  WarmUpPlan(Scenario scenario, LongSupplier cpuNanos, LongSupplier skippedCount) {
+  /** Creates the plan of a host whose {@code processCount} processes share {@code coreCount}. */
+  WarmUpPlan(Scenario scenario, int processCount, int coreCount, HostMeter host) {
     requestRate = scenario.workload().rateProfile().getMaxRate();
-    hasRefreshes =
-        scenario.workload().populations().stream()
-            .anyMatch(population -> population.refreshCount() > 0);
-    this.cpuNanos = cpuNanos;
-    this.skippedCount = skippedCount;
-    previousCpuNanos = cpuNanos.getAsLong();
+    this.coreCount = coreCount;
+    this.host = host;
+    repeatBudgetNanos =
+        Math.min(
+            MAX_REPEAT_BUDGET.toNanos(),
+            REPEAT_CPU_PER_PROCESS.toNanos() * processCount / coreCount);
+    previousNanos = host.getTimeNanos();
+    previousCpuNanos = host.getCpuNanos();
+  }
+
+  /** Creates the plan of this host, once {@code group} has started its nodes and {@code load}. */
+  static WarmUpPlan createForHost(Scenario scenario, ProcessGroup group, ProcessLoad load) {
+    return new WarmUpPlan(
+        scenario,
+        group.countRunningProcesses(),
+        CoreSet.countUsableCores(),
+        new HostMeter() {
+          @Override
+          public long getTimeNanos() {
+            return System.nanoTime();
+          }
+
+          @Override
+          public long getCpuNanos() {
+            return group.sumCpuNanos();
+          }
+
+          @Override
+          public long getSkippedCount() {
+            return load.sumSkippedCounts();
+          }
+        });
   }
 
   List<WarmUpStep> listSteps(ControlSet controls) {
     boolean isHighRate = requestRate >= MIN_HIGH_RATE;
-    // Any control would carry what it learns in a collapse into the measured period.
-    boolean includesCollapse = isHighRate && controls.equals(ControlSet.OFF);
+    // At a high rate the passes also cover the seconds that one C2 thread needs for a gateway.
+    Duration pass = isHighRate ? MEDIUM_PASS : SHORT_PASS;
     List<WarmUpStep> steps = new ArrayList<>();
-    steps.add(createRisingStep(0.02));
-    steps.add(createRisingStep(0.1));
-    steps.add(createRisingStep(0.3));
+    steps.add(createRisingStep(0.02, SHORT_PASS));
+    steps.add(createRisingStep(0.1, pass));
+    steps.add(createRisingStep(0.3, pass));
     // Compiles the paths of a full store.
     steps.add(createSingleStep(createLoad(0.5, OVERLOAD_DURATION, Riders.BOUNDED), 2));
+    // Any control would carry what it learns in a collapse into the measured period.
+    boolean includesCollapse = isHighRate && controls.equals(ControlSet.OFF);
     if (isHighRate && !includesCollapse) {
-      steps.add(createSingleStep(createLoad(0.05, LONG_PASS, Riders.TIMING_OUT), FAST));
+      steps.add(createSingleStep(createLoad(0.05, MEDIUM_PASS, Riders.TIMING_OUT), FAST));
     }
-    steps.add(createRisingStep(0.6));
-    WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
-    if (isHighRate) {
-      steps.add(createRisingStep(1));
-    }
+    steps.add(createRisingStep(0.6, pass));
     if (includesCollapse) {
-      // Compiles the paths of a collapse, and grows the tables and heaps to its size.
-      Duration duration = hasRefreshes ? REFRESHED_COLLAPSE_DURATION : COLLAPSE_DURATION;
-      steps.add(createSingleStep(createLoad(1, duration, Riders.COLLAPSING), COLLAPSE_SLOWDOWN));
-      steps.add(createRisingStep(0.3));
+      // It follows the healthy steps, since C2 inlines only the calls that it has seen often.
+      steps.add(
+          createSingleStep(
+              createLoad(0.3, COLLAPSE_DURATION, Riders.COLLAPSING), COLLAPSE_SLOWDOWN));
     }
+    WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
     steps.add(new WarmUpStep(fullLoad, FAST, () -> isUnsettled(fullLoad)));
     // Leaves the controls with a measurement of the true service time.
     steps.add(createSingleStep(createLoad(0.1, MEDIUM_PASS, Riders.UNCHANGED), 1));
@@ -107,8 +140,8 @@ final class WarmUpPlan {
     return new WarmUpLoad(rateFactor, duration.toNanos(), riders);
   }
 
-  private WarmUpStep createRisingStep(double rateFactor) {
-    WarmUpLoad load = createLoad(rateFactor, SHORT_PASS, Riders.BOUNDED);
+  private WarmUpStep createRisingStep(double rateFactor, Duration duration) {
+    WarmUpLoad load = createLoad(rateFactor, duration, Riders.BOUNDED);
     return new WarmUpStep(load, FAST, () -> isOverloaded(load));
   }
 
@@ -117,15 +150,15 @@ final class WarmUpPlan {
         load,
         slowdownFactor,
         () -> {
-          finishPass();
+          finishPass(load);
           return false;
         });
   }
 
   private boolean isOverloaded(WarmUpLoad load) {
     double arrivalCount = requestRate * load.rateFactor() * (double) load.durationNanos() / 1e9;
-    boolean hasSkipped = (double) finishPass() > MAX_SKIPPED_SHARE * arrivalCount;
-    return (hasSkipped || utilization > MAX_UTILIZATION) && hasTimeLeft();
+    boolean hasSkipped = (double) finishPass(load) > MAX_SKIPPED_SHARE * arrivalCount;
+    return (hasSkipped || utilization > MAX_UTILIZATION) && canRepeat(load);
   }
 
   /** On a busy host, compiling must not continue into the measured period. */
@@ -134,23 +167,28 @@ final class WarmUpPlan {
     return isOverloaded(load)
         || (utilization > BUSY_UTILIZATION
             && utilization < MIN_SETTLED_RATIO * previousUtilization
-            && hasTimeLeft());
+            && canRepeat(load));
   }
 
-  private boolean hasTimeLeft() {
-    return previousNanos - startNanos < REPEAT_TIMEOUT.toNanos();
+  private boolean canRepeat(WarmUpLoad load) {
+    return load.durationNanos() <= repeatBudgetNanos;
   }
 
-  /** Updates {@link #utilization}, and returns the arrivals that the pass skipped. */
-  private long finishPass() {
-    long nowNanos = System.nanoTime();
-    long totalCpuNanos = cpuNanos.getAsLong();
-    double usedCores =
-        (double) (totalCpuNanos - previousCpuNanos) / (double) (nowNanos - previousNanos);
+  /**
+   * Updates {@link #utilization}, and charges a repeat to the budget, whichever host asked for it.
+   *
+   * @return the arrivals that the pass skipped
+   */
+  private long finishPass(WarmUpLoad load) {
+    long nowNanos = host.getTimeNanos();
+    long totalCpuNanos = host.getCpuNanos();
+    long passNanos = nowNanos - previousNanos;
+    utilization = (double) (totalCpuNanos - previousCpuNanos) / (double) passNanos / coreCount;
+    repeatBudgetNanos -= load.equals(previousLoad) ? passNanos : 0;
+    previousLoad = load;
     previousNanos = nowNanos;
     previousCpuNanos = totalCpuNanos;
-    utilization = usedCores / coreCount;
-    long passSkippedCount = skippedCount.getAsLong() - previousSkippedCount;
+    long passSkippedCount = host.getSkippedCount() - previousSkippedCount;
     previousSkippedCount += passSkippedCount;
     return passSkippedCount;
   }

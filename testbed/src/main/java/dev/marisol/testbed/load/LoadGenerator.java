@@ -38,6 +38,9 @@ public final class LoadGenerator {
   /** Shorter than the time for which a request waits for the polls of the nodes. */
   private static final long EXPIRING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Longer than a healthy reply takes, and short enough for all retries within a second. */
+  private static final long COLLAPSING_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
   // A bounded warm-up has this many open requests, plus the arrivals of this time.
   private static final int MIN_OPEN_REQUEST_LIMIT = 64;
   private static final double MAX_BACKLOG_SECONDS = 0.1;
@@ -132,16 +135,16 @@ public final class LoadGenerator {
             sources,
             load,
             LoadSeeds.getWarmUpSeed(scenario, warmUpCount),
-            warmUp.riders() == WarmUpLoad.Riders.COLLAPSING
-                ? scenario.workload().getMaxJourneyDuration()
-                : MAX_WARM_UP_JOURNEY_DURATION,
+            MAX_WARM_UP_JOURNEY_DURATION,
             script.canSkipSteps() ? EarlyStarts.RESUMED : EarlyStarts.OMITTED);
     long originNanos = loop.nanoTime();
     LoadPeriod period =
         new LoadPeriod(
-            warmUp.riders() == WarmUpLoad.Riders.TIMING_OUT
-                ? context.withTimeout(EXPIRING_TIMEOUT_NANOS)
-                : context,
+            switch (warmUp.riders()) {
+              case TIMING_OUT -> context.withTimeout(EXPIRING_TIMEOUT_NANOS);
+              case COLLAPSING -> context.withTimeout(COLLAPSING_TIMEOUT_NANOS);
+              case UNCHANGED, BOUNDED -> context;
+            },
             arrivals,
             script,
             openNullHistory(),

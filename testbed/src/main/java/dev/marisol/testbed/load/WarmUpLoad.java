@@ -11,7 +11,7 @@ public record WarmUpLoad(double rateFactor, long durationNanos, Riders riders) {
     /** The scenario's riders, with shorter think times. */
     UNCHANGED,
 
-    /** They keep their think times, since short journeys would all end early in a collapse. */
+    /** They time out after a fraction of a second, so that their last retries come early. */
     COLLAPSING,
 
     /**

@@ -1,13 +1,22 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.load.WarmUpLoad;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends traffic to the shadow trains, and leaves the chain idle and at its normal speed. */
 record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, QueueDrain drain) {
+  /**
+   * How long a pass waits for its open attempts once its arrivals have ended. The next pass then
+   * starts beside them, so that a slow node or generator does not delay the other hosts.
+   */
+  private static final Duration OPEN_ATTEMPTS_TIMEOUT = Duration.ofMillis(200);
+
   CompletableFuture<Void> runSteps(List<WarmUpStep> steps) {
     return sendSteps(steps)
         .thenCompose(done -> enableShadowTrains(false))
@@ -20,36 +29,67 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
     for (int index = 0; index < steps.size(); index++) {
       WarmUpStep step = steps.get(index);
       String key = "warm-up/" + index;
-      sequence = sequence.thenCompose(done -> repeatStep(step, key, 0));
+      boolean isLast = index == steps.size() - 1;
+      sequence =
+          sequence
+              .thenCompose(done -> nodes.setSlowdown(step.slowdownFactor()))
+              .thenCompose(done -> context.hosts().waitForHosts(key + "/start"))
+              .thenCompose(done -> repeatStep(step, isLast, key, 0));
     }
     return sequence.thenCompose(done -> drain.waitUntilIdle("warm-up/drain"));
   }
 
-  private CompletableFuture<Void> repeatStep(WarmUpStep step, String key, int pass) {
-    String passKey = key + "/" + pass;
-    return nodes
-        .setSlowdown(step.slowdownFactor())
-        .thenCompose(done -> context.hosts().waitForHosts(passKey + "/start"))
-        .thenCompose(done -> sendLoad(step))
-        .thenCompose(done -> context.hosts().waitForHosts(passKey + "/end"))
+  private CompletableFuture<Void> repeatStep(
+      WarmUpStep step, boolean isLast, String key, int pass) {
+    return runPass(step, isLast)
         .thenCompose(
             done ->
-                context.hosts().agreeOnMaximum(passKey, step.needsRepeat().getAsBoolean() ? 1 : 0))
+                context
+                    .hosts()
+                    .agreeOnMaximum(key + "/" + pass, step.needsRepeat().getAsBoolean() ? 1 : 0))
         .thenCompose(
-            repeat -> repeat == 0 ? Futures.getCompleted() : repeatStep(step, key, pass + 1));
+            repeat ->
+                repeat == 0 ? Futures.getCompleted() : repeatStep(step, isLast, key, pass + 1));
   }
 
-  private CompletableFuture<Void> sendLoad(WarmUpStep step) {
-    long durationNanos = step.load().durationNanos();
+  /**
+   * A generator confirms each pass, and its confirmations are matched in order. The last step's
+   * therefore arrives only once no attempt of any pass is open.
+   */
+  private CompletableFuture<?> runPass(WarmUpStep step, boolean isLast) {
     CompletableFuture<Void> load =
         Futures.call(onDone -> context.load().warmUp(step.load(), onDone));
-    if (step.slowdownFactor() <= 1) {
+    if (isLast) {
       return load;
     }
-    // An overload must end with the arrivals, or the retries would grow it into a collapse.
-    return CompletableFuture.allOf(
-        load,
-        Futures.sleep(context.loop(), durationNanos).thenCompose(elapsed -> nodes.emptyQueues()));
+    // A host without generators waits too, so that it judges its CPU over the whole pass.
+    return Futures.sleep(context.loop(), step.load().durationNanos())
+        .thenCompose(elapsed -> endOverload(step))
+        .thenCompose(
+            done ->
+                CompletableFuture.anyOf(
+                    load, Futures.sleep(context.loop(), OPEN_ATTEMPTS_TIMEOUT.toNanos())));
+  }
+
+  /** An overload must end with the arrivals, or the retries would sustain it. */
+  private CompletableFuture<Void> endOverload(WarmUpStep step) {
+    if (step.load().riders() == WarmUpLoad.Riders.COLLAPSING) {
+      // The requests in the sockets and the gateways' retries would fill the queues again.
+      return nodes
+          .emptyQueues()
+          .thenCompose(done -> failRequests(Tier.GATEWAY))
+          .thenCompose(done -> failRequests(Tier.BOOKING))
+          .thenCompose(done -> Futures.sleep(context.loop(), OPEN_ATTEMPTS_TIMEOUT.toNanos()));
+    }
+    return step.slowdownFactor() > 1 ? nodes.emptyQueues() : Futures.getCompleted();
+  }
+
+  /** Makes {@code tier} refuse its queue, and every new request until the next step begins. */
+  private CompletableFuture<Void> failRequests(Tier tier) {
+    return nodes
+        .commandTier(
+            tier, (node, onDone) -> cluster.setConditions(node, NodeConditions.ofErrors(1), onDone))
+        .thenCompose(done -> nodes.commandTier(tier, cluster::expireQueue));
   }
 
   private CompletableFuture<Void> enableShadowTrains(boolean enabled) {

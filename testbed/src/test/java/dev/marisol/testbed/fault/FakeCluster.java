@@ -33,7 +33,7 @@ public final class FakeCluster implements ClusterControl, ReplicaControl {
     this.loop = loop;
   }
 
-  NodeConditions getConditions(int node) {
+  public NodeConditions getConditions(int node) {
     return conditionsByNode.getOrDefault(node, NodeConditions.HEALTHY);
   }
 
