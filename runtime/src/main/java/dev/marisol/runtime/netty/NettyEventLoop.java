@@ -58,6 +58,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private @Nullable Throwable failure;
   private int acceptCount;
   private boolean isClockCachingEnabled;
+  private boolean isBusyPollingEnabled;
 
   /** Whether {@link #cachedNanos} was read in the current callback. */
   private boolean isClockCached;
@@ -97,6 +98,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public void enableClockCaching() {
     isClockCachingEnabled = true;
+  }
+
+  /**
+   * Makes the loop spin between the polls of steady traffic, where it would sleep. Call it on the
+   * loop.
+   *
+   * <p>A virtual core that has slept must wait for a core of its host, at times for 100 ms. It is
+   * off by default since it uses a whole core, so enable it only if the loop has one to itself. See
+   * journal/generator-under-steal-time.md.
+   */
+  public void enableBusyPolling() {
+    isBusyPollingEnabled = true;
   }
 
   @Override
@@ -325,7 +338,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     switch (wait) {
       case NONE -> ioLoop.runNow();
       case SLEEP -> {
-        LockSupport.parkNanos(waitNanos);
+        waitForPoll(waitNanos);
         endWait();
         ioLoop.runNow();
       }
@@ -336,6 +349,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     // rest must be read in this iteration, which has the lag, and before the timeouts run.
     if (wait != LoopPacer.Wait.SLEEP && pacer.getWakeNanos() - nowNanos > MAX_TRUSTED_POLL_NANOS) {
       ioLoop.runNow();
+    }
+  }
+
+  private void waitForPoll(long waitNanos) {
+    if (!isBusyPollingEnabled) {
+      LockSupport.parkNanos(waitNanos);
+      return;
+    }
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < waitNanos) {
+      Thread.onSpinWait();
     }
   }
 

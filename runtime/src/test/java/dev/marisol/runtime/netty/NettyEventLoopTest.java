@@ -3,14 +3,18 @@ package dev.marisol.runtime.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyEventLoopTest {
@@ -36,6 +40,34 @@ class NettyEventLoopTest {
         });
     assertThat(endNanos.get() - startNanos).isGreaterThanOrEqualTo(DELAY_NANOS);
     assertThat(events).containsExactly("first", "second", "timer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parksBetweenPollsUnlessItIsBusyPolling(boolean isBusyPolling) throws Exception {
+    if (isBusyPolling) {
+      loop.runAndWait(loop::enableBusyPolling);
+    }
+    long threadId = loop.callAndWait(() -> Thread.currentThread().getId());
+    LongSupplier parkCount =
+        () -> ManagementFactory.getThreadMXBean().getThreadInfo(threadId).getWaitedCount();
+    long initialParkCount = parkCount.getAsLong();
+
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    loop.execute(() -> runSteadyTimers(/* roundCount= */ 200, end));
+    end.get();
+
+    assertThat(parkCount.getAsLong() == initialParkCount).isEqualTo(isBusyPolling);
+  }
+
+  /** Each round has enough timers for dense traffic, even if the machine stalls. */
+  private void runSteadyTimers(int roundCount, CompletableFuture<Void> end) {
+    for (int index = 0; index < 100; index++) {
+      loop.schedule(0, () -> {});
+    }
+    loop.schedule(
+        200_000,
+        roundCount == 0 ? () -> end.complete(null) : () -> runSteadyTimers(roundCount - 1, end));
   }
 
   @Test

@@ -122,6 +122,11 @@ public record ClusterLayout(
     generationsByNode.set(node, generation);
   }
 
+  /** Returns whether the generators have hosts without nodes. */
+  boolean hasLoadHosts() {
+    return firstGeneratorHost > 0;
+  }
+
   boolean runsGenerators() {
     return !listLocalGenerators(generatorHostCount).isEmpty();
   }

@@ -37,6 +37,9 @@ final class ProcessLoad implements LoadControl {
   /** Below this many requests/s, each generator has a lower rate, and so fewer open requests. */
   private static final double MIN_HIGH_RATE = 100_000;
 
+  /** Leaves cores for the kernel, the collectors and the compilers. */
+  private static final double MAX_BUSY_POLLING_CORE_SHARE = 0.65;
+
   private final ProcessGroup group;
   private final Scenario scenario;
   private final ClusterLayout layout;
@@ -59,7 +62,7 @@ final class ProcessLoad implements LoadControl {
    * Returns the number of generators on all hosts together; each generator host has one or more.
    */
   static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
-    int loadHostCount = layout.firstGeneratorHost() == 0 ? 0 : layout.generatorHostCount();
+    int loadHostCount = layout.hasLoadHosts() ? layout.generatorHostCount() : 0;
     return Math.max(
         layout.generatorHostCount(),
         KeyPartition.countGenerators(scenario, controls, layout.hostCount(), loadHostCount));
@@ -69,15 +72,19 @@ final class ProcessLoad implements LoadControl {
   CompletableFuture<Void> startGenerators(
       Scenario loadScenario, ControlSet controls, Path runDirectory) {
     int generatorCount = countGenerators(scenario, controls, layout);
+    List<KeyPartition> partitions =
+        layout.listLocalGenerators(generatorCount).stream()
+            .map(index -> new KeyPartition(index, generatorCount))
+            .toList();
+    boolean isBusyPolling =
+        layout.hasLoadHosts()
+            && hasHighRate()
+            && partitions.stream().mapToInt(each -> each.countLoops(scenario, controls)).sum()
+                <= MAX_BUSY_POLLING_CORE_SHARE * CoreSet.countUsableCores();
     return Futures.runAll(
-        layout.listLocalGenerators(generatorCount),
-        index ->
-            startGenerator(
-                loadScenario,
-                controls,
-                new KeyPartition(index, generatorCount),
-                runDirectory,
-                null));
+        partitions,
+        partition ->
+            startGenerator(loadScenario, controls, partition, runDirectory, null, isBusyPolling));
   }
 
   /** Starts the generators of this host's share of a live chain's load. They send all keys. */
@@ -97,7 +104,8 @@ final class ProcessLoad implements LoadControl {
                 controls,
                 new KeyPartition(index, generatorCount),
                 group.getDirectory().getPath(),
-                slotCounts));
+                slotCounts,
+                /* isBusyPolling= */ false));
   }
 
   boolean hasFailedGenerator() {
@@ -183,7 +191,8 @@ final class ProcessLoad implements LoadControl {
       ControlSet controls,
       KeyPartition partition,
       Path runDirectory,
-      @Nullable Map<Tier, Integer> liveSlotCounts) {
+      @Nullable Map<Tier, Integer> liveSlotCounts,
+      boolean isBusyPolling) {
     GeneratorLaunch launch =
         new GeneratorLaunch(
             loadScenario.yaml(),
@@ -192,7 +201,8 @@ final class ProcessLoad implements LoadControl {
             gateways,
             ShadowTrains.deriveFrom(layout.token()),
             runDirectory.toAbsolutePath().toString(),
-            liveSlotCounts);
+            liveSlotCounts,
+            isBusyPolling);
     int index = launch.partition().generatorIndex();
     long journeyBytes =
         ResourceEstimate.estimateJourneyBytes(scenario) / partition.generatorCount();
@@ -204,7 +214,7 @@ final class ProcessLoad implements LoadControl {
                 : JvmCommand.buildGeneratorCommand(
                     GeneratorMain.class,
                     partition.countLoops(scenario, controls),
-                    isHighRate(controls),
+                    acceptsPauses(controls),
                     journeyBytes));
     generators.add(generator);
     generator.readEvents(
@@ -226,9 +236,16 @@ final class ProcessLoad implements LoadControl {
         onReady -> generator.sendLine(GeneratorProtocol.LAUNCH.encode(launch), onReady));
   }
 
-  private boolean isHighRate(ControlSet controls) {
-    return !scenario.switchesControls(controls)
-        && scenario.workload().rateProfile().getMaxRate() >= MIN_HIGH_RATE;
+  /**
+   * A load host has cores for a concurrent collector. On a virtual one, each thread that a pause
+   * wakes may have to wait for a core; see journal/generator-under-steal-time.md.
+   */
+  private boolean acceptsPauses(ControlSet controls) {
+    return hasHighRate() && !layout.hasLoadHosts() && !scenario.switchesControls(controls);
+  }
+
+  private boolean hasHighRate() {
+    return scenario.workload().rateProfile().getMaxRate() >= MIN_HIGH_RATE;
   }
 
   void sendCommand(GeneratorCommand command, Runnable onConfirmed) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param runDirectory receives the history file
  * @param liveSlotCounts null in a run. A live chain records no history, and its tiers have these
  *     counts of nodes and spares, which its scenario does not state
+ * @param isBusyPolling whether the loops keep their cores between two polls
  */
 public record GeneratorLaunch(
     String scenarioYaml,
@@ -24,8 +25,9 @@ public record GeneratorLaunch(
     List<NodeAddress> gateways,
     ShadowTrains shadowTrains,
     String runDirectory,
-    @Nullable Map<Tier, Integer> liveSlotCounts) {
-  /** Creates the launch of a run's generator. */
+    @Nullable Map<Tier, Integer> liveSlotCounts,
+    boolean isBusyPolling) {
+  /** Creates the launch of a run's generator that shares its cores. */
   public GeneratorLaunch(
       String scenarioYaml,
       ControlSet controls,
@@ -33,7 +35,7 @@ public record GeneratorLaunch(
       List<NodeAddress> gateways,
       ShadowTrains shadowTrains,
       String runDirectory) {
-    this(scenarioYaml, controls, partition, gateways, shadowTrains, runDirectory, null);
+    this(scenarioYaml, controls, partition, gateways, shadowTrains, runDirectory, null, false);
   }
 
   public GeneratorLaunch {

@@ -98,6 +98,9 @@ public final class GeneratorMain {
     for (int index = 0; index < loopCount; index++) {
       NettyEventLoop loop =
           NettyEventLoop.start("riders", PollSchedules.readEnvironment().getGeneratorSchedule());
+      if (launch.isBusyPolling()) {
+        loop.execute(loop::enableBusyPolling);
+      }
       ServiceMonitor monitor =
           scenario.service() == null
               ? null

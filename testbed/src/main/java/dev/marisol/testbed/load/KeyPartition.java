@@ -24,8 +24,8 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   private static final double RATE_PER_GENERATOR = 50_000;
 
   /**
-   * For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators of a run, or of each load host,
-   * whose extra cost is small. Such a generator keeps up while a hypervisor takes half of its CPU.
+   * For the first {@link #MAX_LIGHT_GENERATOR_COUNT} generators of a run, whose extra cost is
+   * small. Such a generator keeps up while a hypervisor takes half of its CPU.
    */
   private static final double LIGHT_RATE_PER_GENERATOR = 25_000;
 
@@ -36,6 +36,12 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    * failed host or shard.
    */
   private static final double DENSE_RATE_PER_GENERATOR = 100_000;
+
+  /**
+   * On a load host a generator has a core to itself. More generators would each hold their requests
+   * for longer, to fill a packet.
+   */
+  private static final double RATE_PER_LOAD_HOST_GENERATOR = 60_000;
 
   /** During a fault each HTTP/1.1 attempt has its own connection, and so a file descriptor. */
   private static final double HTTP1_ATTEMPT_RATE_PER_GENERATOR = 16_000;
@@ -94,8 +100,13 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
         hostCount == 1
             && controls.equals(ControlSet.ON)
             && scenario.listRiders().stream().allMatch(Scenario.Rider::cooperative);
+    int minCount = Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT);
+    if (loadHostCount > 0) {
+      double count = Math.max(minCount, peakRate / RATE_PER_LOAD_HOST_GENERATOR);
+      return loadHostCount * (int) Math.ceil(count / loadHostCount);
+    }
     return Math.max(
-        Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT * Math.max(1, loadHostCount)),
+        minCount,
         (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
   }
 

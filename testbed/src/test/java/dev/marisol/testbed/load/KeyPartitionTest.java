@@ -32,8 +32,8 @@ class KeyPartitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"45000, 12, 2", "1650000, 6, 33", "1650000, 12, 48", "1650000, 24, 66"})
-  void usesSpareLoadHostsToLowerEachGeneratorsRate(int rate, int loadHostCount, int expectedCount) {
+  @CsvSource({"45000, 12, 12", "90000, 2, 4", "1650000, 6, 30", "1650000, 12, 36"})
+  void startsTheSameGeneratorCountOnEachLoadHost(int rate, int loadHostCount, int expectedCount) {
     Scenario scenario = ScenarioDocument.parse("workload: {rate: " + rate + "}", "test").resolve();
     assertThat(
             KeyPartition.countGenerators(
