@@ -197,7 +197,7 @@ public final class Arrivals {
       for (IntArrayList bins :
           List.of(shard.firstReads(), shard.uncommonFirstReads(), shard.bookings())) {
         for (long bin :
-            merger.exchangeRows(bins.intStream().asLongStream().toArray(), binCount - 1)) {
+            merger.exchangeRows(() -> bins.intStream().asLongStream().toArray(), binCount - 1)) {
           bins.add((int) bin);
         }
       }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,9 +42,10 @@ public final class Summaries {
     private int length;
 
     @Override
-    long[] exchangeValues(long[] own) {
-      writeVarint(own.length);
-      for (long value : own) {
+    long[] exchangeValues(Supplier<long[]> own) {
+      long[] values = own.get();
+      writeVarint(values.length);
+      for (long value : values) {
         writeVarint(value);
       }
       return new long[0];
@@ -87,7 +89,7 @@ public final class Summaries {
     }
 
     @Override
-    long[] exchangeValues(long[] own) {
+    long[] exchangeValues(Supplier<long[]> own) {
       long[] values = new long[readLength()];
       for (int index = 0; index < values.length; index++) {
         values[index] = readVarint();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.HdrHistogram.AbstractHistogram;
 
 /**
@@ -25,7 +26,7 @@ public abstract class SummaryMerger {
   SummaryMerger() {}
 
   /** Returns the summary's values at this position, or none while {@code own} is written. */
-  abstract long[] exchangeValues(long[] own);
+  abstract long[] exchangeValues(Supplier<long[]> own);
 
   /** Returns the summary's texts at this position, or none while {@code own} is written. */
   public abstract List<String> exchangeTexts(List<String> own);
@@ -36,6 +37,14 @@ public abstract class SummaryMerger {
    * @param maxima the inclusive bound of each field of a row; no value is negative
    */
   public final long[] exchangeRows(long[] own, long... maxima) {
+    return exchangeRows(() -> own, maxima);
+  }
+
+  /**
+   * The same for values that take time to list. {@code own} is called only while it is written: a
+   * total grows with each summary, so listing it each time would take quadratic time.
+   */
+  public final long[] exchangeRows(Supplier<long[]> own, long... maxima) {
     long[] values = exchangeValues(own);
     checkRange("values after the last row", values.length % maxima.length, 0);
     for (int index = 0; index < values.length; ) {
@@ -57,7 +66,7 @@ public abstract class SummaryMerger {
   }
 
   public final long keepMaximum(long own) {
-    return Arrays.stream(exchangeValues(new long[] {own})).reduce(own, Math::max);
+    return Arrays.stream(exchangeValues(() -> new long[] {own})).reduce(own, Math::max);
   }
 
   /** Adds to {@code own}, whose length is the same in every history. */
@@ -71,18 +80,21 @@ public abstract class SummaryMerger {
 
   /** Adds to {@code own}, and returns it or a longer copy of at most {@code maxLength}. */
   public final int[] addCounts(int[] own, int maxLength) {
-    int length = own.length;
-    while (length > 0 && own[length - 1] == 0) {
-      length--;
-    }
-    long[] counts =
-        exchangeRows(Arrays.stream(own, 0, length).asLongStream().toArray(), Integer.MAX_VALUE);
+    long[] counts = exchangeRows(() -> removeTrailingZeros(own), Integer.MAX_VALUE);
     checkRange("length", counts.length, maxLength);
     int[] sums = IntArrays.ensureCapacity(own, counts.length);
     for (int index = 0; index < counts.length; index++) {
       sums[index] = (int) checkRange("sum", sums[index] + counts[index], Integer.MAX_VALUE);
     }
     return sums;
+  }
+
+  private static long[] removeTrailingZeros(int[] counts) {
+    int length = counts.length;
+    while (length > 0 && counts[length - 1] == 0) {
+      length--;
+    }
+    return Arrays.stream(counts, 0, length).asLongStream().toArray();
   }
 
   public final void addCounts(Map<String, Long> own) {
@@ -97,16 +109,21 @@ public abstract class SummaryMerger {
 
   /** Adds to {@code own}, a histogram of durations that resizes itself. */
   public final void addHistogram(AbstractHistogram own) {
-    LongArrayList buckets = new LongArrayList();
-    for (var bucket : own.recordedValues()) {
-      buckets.add(own.lowestEquivalentValue(bucket.getValueIteratedTo()));
-      buckets.add(bucket.getCountAtValueIteratedTo());
-    }
     long[] rows =
-        exchangeRows(buckets.toLongArray(), RiderHistoryFormat.MAX_TIME_NANOS, Integer.MAX_VALUE);
+        exchangeRows(() -> listBuckets(own), RiderHistoryFormat.MAX_TIME_NANOS, Integer.MAX_VALUE);
     for (int index = 0; index < rows.length; index += 2) {
       own.recordValueWithCount(rows[index], rows[index + 1]);
     }
+  }
+
+  /** Returns the lowest value and the count of each bucket that is not empty. */
+  private static long[] listBuckets(AbstractHistogram histogram) {
+    LongArrayList buckets = new LongArrayList();
+    for (var bucket : histogram.recordedValues()) {
+      buckets.add(histogram.lowestEquivalentValue(bucket.getValueIteratedTo()));
+      buckets.add(bucket.getCountAtValueIteratedTo());
+    }
+    return buckets.toLongArray();
   }
 
   /** Returns {@code value}, which a summary gave, if it is from 0 to {@code maximum}. */

@@ -25,8 +25,7 @@ public final class BookingGaps {
   public void mergeSummary(SummaryMerger merger) {
     for (LongArrayList times : answerTimesByShard) {
       times.addElements(
-          times.size(),
-          merger.exchangeRows(times.toLongArray(), RiderHistoryFormat.MAX_TIME_NANOS));
+          times.size(), merger.exchangeRows(times::toLongArray, RiderHistoryFormat.MAX_TIME_NANOS));
     }
   }
 

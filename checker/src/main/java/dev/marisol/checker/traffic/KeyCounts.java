@@ -44,7 +44,7 @@ public final class KeyCounts {
   /** No request may be added after this. */
   public void mergeSummary(SummaryMerger merger) {
     ownCounts.drainEntries(this::addOwnRow);
-    long[] rows = merger.exchangeRows(ownRows.toLongArray(), MAX_KEY, Integer.MAX_VALUE, LOST_MASK);
+    long[] rows = merger.exchangeRows(ownRows::toLongArray, MAX_KEY, Integer.MAX_VALUE, LOST_MASK);
     long key = 0;
     long train = -1;
     long[] days = LongArrays.EMPTY_ARRAY;

@@ -9,12 +9,22 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** Encodes numbered byte arrays as one. Unlike an archive, a bundle can hold no file name. */
 final class Bundles {
   private static final int MAX_PART_COUNT = 10_000;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** Another host waits for the bytes, and the default level takes several times as long. */
+  private static final class FastGzipOutputStream extends GZIPOutputStream {
+    FastGzipOutputStream(OutputStream output) throws IOException {
+      super(output, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
 
   private Bundles() {}
 
@@ -42,14 +52,15 @@ final class Bundles {
 
   static byte[] compress(byte[] bytes) throws IOException {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (OutputStream output = new GZIPOutputStream(compressed)) {
+    try (OutputStream output = new FastGzipOutputStream(compressed)) {
       output.write(bytes);
     }
     return compressed.toByteArray();
   }
 
   static byte[] decompress(byte[] compressed) throws IOException {
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(compressed), BUFFER_BYTES)) {
       byte[] bytes = input.readNBytes(ShareExchange.MAX_SHARE_BYTES + 1);
       checkRange("uncompressed length", bytes.length, ShareExchange.MAX_SHARE_BYTES);
       return bytes;

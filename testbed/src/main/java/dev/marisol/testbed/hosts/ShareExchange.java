@@ -25,7 +25,7 @@ final class ShareExchange {
   static final int MAX_SHARE_BYTES = 1 << 30;
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private final EventLoop loop;
   private final HostLinks<RunnerMessage> links;

@@ -77,12 +77,13 @@ public final class SharedCheck implements AutoCloseable {
     ShareKey key =
         new ShareKey(Kind.OWN_LOGS, runIndex, ownLog.get().runId(), hosts.localIndex(), 0);
     Map<Integer, byte[]> logsByHost =
-        fetchShares(
-            IntStream.range(0, hosts.names().size())
-                .filter(host -> host != hosts.localIndex())
-                .boxed()
-                .toList(),
-            key);
+        awaitShares(
+            fetchShares(
+                IntStream.range(0, hosts.names().size())
+                    .filter(host -> host != hosts.localIndex())
+                    .boxed()
+                    .toList(),
+                key));
     // The checker accepts a missing log only if another records the loss of its host.
     List<Event.HostLost> losses =
         session.listLateLosses().stream()
@@ -97,24 +98,35 @@ public final class SharedCheck implements AutoCloseable {
         CompletableFuture.completedFuture(Bundles.joinParts(logsByHost)));
     List<Integer> generatorHosts =
         logsByHost.keySet().stream().filter(hosts::runsGenerators).toList();
+    // The generator hosts analyse their histories while this one reads the logs.
+    Map<Integer, CompletableFuture<byte[]>> firstDownloads =
+        fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, 0));
     return Optional.of(
         RunChecker.checkRun(
             writeLogs(runIndex, logsByHost),
             fromNanos -> {
               Map<Integer, byte[]> summaries = new HashMap<>();
-              for (byte[] share :
-                  fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, fromNanos)).values()) {
+              Map<Integer, CompletableFuture<byte[]>> downloads =
+                  fromNanos == 0
+                      ? firstDownloads
+                      : fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, fromNanos));
+              for (byte[] share : awaitShares(downloads).values()) {
                 Bundles.splitParts(Bundles.decompress(share)).forEach(summaries::putIfAbsent);
               }
               return summaries;
             }));
   }
 
-  /** Leaves out the hosts that are lost or fail. The checker decides whether it needed them. */
-  private Map<Integer, byte[]> fetchShares(Collection<Integer> sources, ShareKey key)
-      throws InterruptedIOException {
+  private Map<Integer, CompletableFuture<byte[]>> fetchShares(
+      Collection<Integer> sources, ShareKey key) {
     Map<Integer, CompletableFuture<byte[]>> downloads = new TreeMap<>();
     sources.forEach(host -> downloads.put(host, fetchShare(host, key)));
+    return downloads;
+  }
+
+  /** Leaves out the hosts that are lost or fail. The checker decides whether it needed them. */
+  private Map<Integer, byte[]> awaitShares(Map<Integer, CompletableFuture<byte[]>> downloads)
+      throws InterruptedIOException {
     Map<Integer, byte[]> sharesByHost = new TreeMap<>();
     for (var download : downloads.entrySet()) {
       try {
