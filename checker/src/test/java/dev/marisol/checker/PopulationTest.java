@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trigger lasts from 10 s to 12 s, and the recovery window ends at 22 s. */
@@ -48,6 +49,7 @@ class PopulationTest extends RunTest {
   private long startGapMillis = 20;
   private long maxWaitMillis = Long.MAX_VALUE;
   private long loadEndMillis = RunBuilder.END_MILLIS;
+  private JourneyEnd cutOffReason = JourneyEnd.CUT_OFF;
   private int finishedCount;
   private int lostCount;
   private int seatCount;
@@ -185,6 +187,45 @@ class PopulationTest extends RunTest {
 
     assertThat(people.lostJourneys()).isEqualTo(10);
     assertThat(people.journeysInProgress()).isZero();
+  }
+
+  /**
+   * The journeys that start after the recovery window reach their booking only after the end. The
+   * earlier ones show what would become of them, although those are judged by an earlier start.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, RECOVERED, 1", "0.2, DEGRADED, 0.75"})
+  void judgesCensoredJourneysByTheFinalPeriod(
+      double failingShare, Verdict expectedVerdict, double expectedGoodput) {
+    thinkMillis = 5000;
+    run.recoveryWindowMillis = 18_000;
+    cutOffReason = JourneyEnd.CENSORED;
+    addLoadTail(20);
+
+    RunResult result =
+        checkJourneys(
+            (start, time, booking) ->
+                booking && time >= 28_000 && start % 100 < 100 * failingShare
+                    ? Reply.SHED
+                    : Reply.ANSWER);
+
+    assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(expectedVerdict);
+    assertThat(result.timeline().get(39).get(Figure.JOURNEY_GOODPUT))
+        .isCloseTo(expectedGoodput, within(0.021));
+    assertThat(result.countLostJourneys()).isEqualTo(lostCount);
+    assertThat(result.populations().get(PEOPLE).journeysInProgress()).isEqualTo(749);
+  }
+
+  @Test
+  void losesCensoredJourneysIfARequestOfTheirsIsTooRareInTheFinalPeriod() {
+    thinkMillis = 5000;
+    startGapMillis = 250;
+    cutOffReason = JourneyEnd.CENSORED;
+    addLoadTail(20);
+
+    RunResult result = checkJourneys((start, time, booking) -> Reply.ANSWER);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.DEGRADED);
   }
 
   @Test
@@ -479,7 +520,7 @@ class PopulationTest extends RunTest {
       }
     }
     lostCount += reply == Reply.TICKET ? 1 : 0;
-    endJourney(journeyId, time, JourneyEnd.CUT_OFF);
+    endJourney(journeyId, time, cutOffReason);
   }
 
   private void addRequest(long journeyId, long time, boolean booking, Reply reply) {

@@ -12,5 +12,10 @@ public enum JourneyEnd {
   /** The rider gave up, after a failed request or in a waiting room. */
   GAVE_UP,
   /** The measured period ended before the rider's next request. */
-  CUT_OFF
+  CUT_OFF,
+  /**
+   * The same, but the load stopped although the journey could still have finished in time. The
+   * checker estimates its result from the other journeys. From version 7.
+   */
+  CENSORED
 }

@@ -39,7 +39,7 @@ public final class RiderHistoryFormat {
   public static final int MAX_DAY_COUNT = 10_000;
 
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 6;
+  static final int VERSION = 7;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;

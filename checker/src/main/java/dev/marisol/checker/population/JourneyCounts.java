@@ -8,6 +8,7 @@ import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.RequestCounts;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The ended journeys of one population. */
 public final class JourneyCounts {
@@ -31,7 +32,13 @@ public final class JourneyCounts {
   private long inProgressCount;
   private long lostWaitingCount;
 
-  JourneyCounts(int stepCount) {
+  final CensoredJourneys censored;
+
+  /** {@link #starts} with the estimate for {@link #censored}. Null until it is first needed. */
+  private @Nullable RequestCounts estimatedStarts;
+
+  JourneyCounts(int stepCount, int requestCount) {
+    censored = new CensoredJourneys(requestCount);
     countsByFirstStep = new long[stepCount];
     countsByLatestStep = new long[stepCount];
     lostCountsByStep = new long[stepCount];
@@ -39,7 +46,10 @@ public final class JourneyCounts {
 
   void addJourney(OpenJourney journey, Result result, long endNanos) {
     if (!journey.isResumed) {
-      starts.addRequest(journey.startNanos, result != Result.LOST);
+      starts.addRequest(journey.startNanos, result != Result.LOST && result != Result.CENSORED);
+      if (result == Result.CENSORED) {
+        censored.addCensoredJourney(journey.startNanos);
+      }
     }
     countsByFirstStep[journey.firstStep]++;
     countsByLatestStep[journey.latestStep]++;
@@ -61,12 +71,13 @@ public final class JourneyCounts {
         lostCountsByStep[journey.latestStep]++;
         lostWaitingCount += journey.isWaiting() ? 1 : 0;
       }
-      case IN_PROGRESS -> inProgressCount++;
+      case IN_PROGRESS, CENSORED -> inProgressCount++;
     }
   }
 
   void mergeSummary(SummaryMerger merger) {
     starts.mergeSummary(merger);
+    censored.mergeSummary(merger);
     completions.mergeSummary(merger);
     merger.addHistogram(finishNanos);
     merger.addHistogram(waitNanos);
@@ -78,9 +89,17 @@ public final class JourneyCounts {
     lostWaitingCount = merger.addCount(lostWaitingCount);
   }
 
-  /** Returns the journeys by their start, with those that were not lost as the answered ones. */
+  /**
+   * Returns the journeys by their start, with those that were not lost as the answered ones. Every
+   * summary must have been added.
+   */
   public RequestCounts getStarts() {
-    return starts;
+    if (estimatedStarts == null) {
+      estimatedStarts =
+          new RequestCounts(
+              starts.requests(), starts.answered().plus(censored.estimateSuccesses()));
+    }
+    return estimatedStarts;
   }
 
   /** Returns the finished and the sold-out journeys by their end. */

@@ -17,7 +17,9 @@ final class OpenJourney {
     SOLD_OUT,
     LOST,
     /** The load ended while the rider was between two steps, with its latest request answered. */
-    IN_PROGRESS
+    IN_PROGRESS,
+    /** In progress too, but with an estimated result; see {@link CensoredJourneys}. */
+    CENSORED
   }
 
   private static final long NOT_WAITING = -1;

@@ -37,7 +37,7 @@ public final class PopulationTraffic {
   PopulationTraffic(Population population) {
     this.population = population;
     steps = Stream.generate(RequestCounts::new).limit(population.steps().size()).toList();
-    journeys = new JourneyCounts(population.steps().size());
+    journeys = new JourneyCounts(population.steps().size(), population.countRequestsPerStart());
   }
 
   void addRequest(Sender sender, Attempt deciding, boolean booking, boolean answered) {

@@ -13,6 +13,7 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.summary.SummaryMerger;
 import dev.marisol.checker.traffic.RequestCounts;
+import dev.marisol.checker.verdict.RunEvents;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 
@@ -28,6 +29,7 @@ public final class Populations {
   private final Long2IntOpenHashMap populationsByUnknownBooking = new Long2IntOpenHashMap();
 
   private final long tailStartNanos;
+  private final long finalStartNanos;
   private final int[] requestCountsPerStart;
 
   /** Journeys that start at {@code tailStartNanos} or later are checked, but not counted. */
@@ -35,6 +37,7 @@ public final class Populations {
     this.tailStartNanos = tailStartNanos;
     requestCountsPerStart =
         run.populations().stream().mapToInt(Population::countRequestsPerStart).toArray();
+    finalStartNanos = tailStartNanos - RunEvents.PERIOD_NANOS;
     populations = run.populations().stream().map(PopulationTraffic::new).toList();
   }
 
@@ -112,7 +115,11 @@ public final class Populations {
     if (journey != null && journey.population != sender.population()) {
       throw new HistoryFormatException("journey " + sender.journeyId() + " has two populations");
     } else if (journey != null) {
+      int requestIndex = journey.answerCount;
       journey.addAttempt(sender, attempt, getPopulation(journey.population).steps());
+      if (attempt.endNanos() >= finalStartNanos && journey.answerCount > requestIndex) {
+        populations.get(journey.population).getJourneys().censored.addAnswer(requestIndex);
+      }
     }
   }
 
@@ -130,11 +137,19 @@ public final class Populations {
     PopulationTraffic owner = populations.get(journey.population);
     OpenJourney.Result result =
         journey.deriveResult(journeyId, reason, owner.getPopulation().steps().size());
-    // A tail lasts as long as a journey with timely answers can take.
-    boolean isOverdue = result == OpenJourney.Result.IN_PROGRESS && endNanos >= tailStartNanos;
-    if (journey.startNanos < tailStartNanos) {
-      owner.addJourney(journey, isOverdue ? OpenJourney.Result.LOST : result, endNanos);
+    if (reason == JourneyEnd.GAVE_UP && endNanos >= finalStartNanos) {
+      owner.getJourneys().censored.addLostJourney();
     }
+    if (journey.startNanos >= tailStartNanos) {
+      return;
+    }
+    if (result == OpenJourney.Result.IN_PROGRESS && reason == JourneyEnd.CENSORED) {
+      result = OpenJourney.Result.CENSORED;
+    } else if (result == OpenJourney.Result.IN_PROGRESS && endNanos >= tailStartNanos) {
+      // The tail has lasted as long as a journey with timely answers can take.
+      result = OpenJourney.Result.LOST;
+    }
+    owner.addJourney(journey, result, endNanos);
   }
 
   public void addReadBack(ReadBack readBack) {

@@ -34,6 +34,29 @@ public final class BinnedCounter {
     counts = merger.addCounts(counts, toBin(RiderHistoryFormat.MAX_TIME_NANOS) + 1);
   }
 
+  /** Returns the sum of both counters. */
+  public BinnedCounter plus(BinnedCounter other) {
+    BinnedCounter sum = new BinnedCounter();
+    sum.counts = Arrays.copyOf(counts, Math.max(counts.length, other.counts.length));
+    for (int bin = 0; bin < other.counts.length; bin++) {
+      sum.counts[bin] += other.counts[bin];
+    }
+    return sum;
+  }
+
+  /** Returns a copy times {@code factor}. Each bin's rounding error is carried to the next. */
+  public BinnedCounter multiply(double factor) {
+    BinnedCounter product = new BinnedCounter();
+    product.counts = new int[counts.length];
+    double remainder = 0;
+    for (int bin = 0; bin < counts.length; bin++) {
+      remainder += factor * counts[bin];
+      product.counts[bin] = (int) remainder;
+      remainder -= product.counts[bin];
+    }
+    return product;
+  }
+
   /** Returns the count in the bins from {@code startBin} up to {@code endBin}. */
   public long sumBins(int startBin, int endBin) {
     long sum = 0;

@@ -10,7 +10,9 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Queued;
 import dev.marisol.testbed.load.JourneyScript.Continuation;
 import dev.marisol.testbed.scenario.Population;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,11 @@ final class JourneyEngine {
   private long endNanos = Long.MAX_VALUE;
   private long measuredEndNanos = Long.MAX_VALUE;
 
-  /** The journeys that started before {@link #measuredEndNanos} and have not ended. */
-  private int openMeasuredCount;
+  /** By population, the journeys that started before {@link #measuredEndNanos} and are open. */
+  private final int[] openMeasuredCounts;
+
+  /** By population. */
+  private final FinalJourneySample[] samples;
 
   JourneyEngine(
       EventLoop loop,
@@ -54,7 +59,11 @@ final class JourneyEngine {
     this.loop = loop;
     populations = arrivals.populations();
     schedule = arrivals.schedule();
-    openMeasuredCount = schedule.countRiders();
+    openMeasuredCounts = arrivals.resumedCounts().stream().mapToInt(Integer::intValue).toArray();
+    samples =
+        populations.stream()
+            .map(draws -> new FinalJourneySample(draws.countRequests()))
+            .toArray(FinalJourneySample[]::new);
     this.script = script;
     this.sender = sender;
     this.history = history;
@@ -70,17 +79,26 @@ final class JourneyEngine {
   void startJourney(int population, Arrival start) {
     RiderState rider = populations.get(population).createRider(start);
     rider.isUnmeasured = start.timeNanos() >= measuredEndNanos;
-    openMeasuredCount += rider.isUnmeasured ? 0 : 1;
+    openMeasuredCounts[population] += rider.isUnmeasured ? 0 : 1;
     sendRequest(rider);
   }
 
   /** Ends the measured period {@code durationNanos} after the origin. Journeys go on starting. */
   void endMeasurementAfter(long durationNanos) {
     measuredEndNanos = durationNanos;
+    Arrays.stream(samples).forEach(sample -> sample.endMeasurementAfter(durationNanos));
   }
 
-  boolean hasOpenMeasuredJourneys() {
-    return openMeasuredCount > 0;
+  /**
+   * Returns whether a journey of the measured period is open.
+   *
+   * @param acceptsSample whether to leave out each population with a conclusive final sample
+   */
+  boolean hasUndecidedJourneys(boolean acceptsSample) {
+    return IntStream.range(0, samples.length)
+        .anyMatch(
+            index ->
+                openMeasuredCounts[index] > 0 && !(acceptsSample && samples[index].isConclusive()));
   }
 
   /** Sends no request that is due {@code durationNanos} after the origin, or later. */
@@ -94,10 +112,10 @@ final class JourneyEngine {
   }
 
   /** Records the end of every unfinished journey. No request may be open. */
-  void cutOffJourneys() {
+  void cutOffJourneys(JourneyEnd reason) {
     synchronized (history) {
       long nowNanos = loop.nanoTime() - originNanos;
-      schedule.removeAllRiders(rider -> endJourney(rider, JourneyEnd.CUT_OFF, nowNanos));
+      schedule.removeAllRiders(rider -> endJourney(rider, reason, nowNanos));
     }
   }
 
@@ -205,7 +223,8 @@ final class JourneyEngine {
   }
 
   private void endJourney(RiderState rider, JourneyEnd reason, long nowNanos) {
-    openMeasuredCount -= rider.isUnmeasured ? 0 : 1;
+    openMeasuredCounts[PopulationDraws.getPopulationIndex(rider.journeyId)] -=
+        rider.isUnmeasured ? 0 : 1;
     if (rider.hasStartRecord) {
       history.writeJourneyEnd(rider.journeyId, nowNanos, reason);
     }
@@ -281,11 +300,15 @@ final class JourneyEngine {
 
     @Override
     public void onRequestDecided(long nowNanos) {
+      FinalJourneySample sample = samples[PopulationDraws.getPopulationIndex(rider.journeyId)];
       if (continuation != null) {
+        sample.addAnswer(nowNanos, rider.requestIndex);
         advanceJourney(rider, continuation == Continuation.STOP, nowNanos);
       } else if (queued != null) {
+        sample.addTicket(nowNanos);
         waitOrGiveUp(rider, queued, nowNanos);
       } else {
+        sample.addFailure(nowNanos);
         refreshOrGiveUp(rider, nowNanos);
       }
     }

@@ -1,11 +1,13 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.checker.history.JourneyEnd;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.scenario.Population;
 import dev.marisol.testbed.scenario.Scenario;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,8 @@ final class LoadPeriod {
     }
   }
 
+  private final EventLoop loop;
+  private final Scenario scenario;
   private final long originNanos;
   private final JourneyScript script;
   private final List<Population> populations;
@@ -54,6 +58,7 @@ final class LoadPeriod {
   private long skippedCount;
   private boolean keepsBookings = true;
   private long measuredDurationNanos = Long.MAX_VALUE;
+  private boolean acceptsJourneySample;
 
   LoadPeriod(
       Context context,
@@ -63,6 +68,8 @@ final class LoadPeriod {
       long originNanos) {
     this.originNanos = originNanos;
     this.script = script;
+    loop = context.loop();
+    scenario = context.scenario();
     populations = context.scenario().workload().populations();
     clients =
         context.policies().stream()
@@ -104,16 +111,34 @@ final class LoadPeriod {
    */
   void endMeasurementAt(long endNanos) {
     measuredDurationNanos = endNanos - originNanos;
+    acceptsJourneySample = acceptsJourneySample(Duration.ofNanos(measuredDurationNanos));
     Arrays.stream(clients).forEach(client -> client.endMeasurementAfter(measuredDurationNanos));
     engine.endMeasurementAfter(measuredDurationNanos);
     streams.forEach(stream -> stream.holdLevelFrom(measuredDurationNanos));
   }
 
-  /** Returns whether every request and journey of the measured period has been sent and ended. */
+  /**
+   * A sample must be of journeys that started after the trigger, whose sessions and carts it may
+   * have damaged. A limit on the lost journeys needs their exact number.
+   */
+  private boolean acceptsJourneySample(Duration measuredDuration) {
+    Duration earliestStart =
+        measuredDuration
+            .minus(Scenario.FINAL_PERIOD)
+            .minus(scenario.workload().getMaxJourneyDuration());
+    return earliestStart.compareTo(scenario.getRecoveryWindowStart(scenario.getTriggerEnd())) >= 0
+        && scenario.expectations().values().stream()
+            .allMatch(expectation -> expectation.limits().maxLostJourneys() == null);
+  }
+
+  /**
+   * Returns whether every request of the measured period has been sent and ended, and every journey
+   * has ended or can be judged from a sample.
+   */
   boolean isMeasurementComplete() {
     return senders.stream().allMatch(sender -> sender.hasSentAllBefore(measuredDurationNanos))
-        && !engine.hasOpenMeasuredJourneys()
-        && Arrays.stream(clients).noneMatch(RiderClient::hasOpenMeasuredRequests);
+        && Arrays.stream(clients).noneMatch(RiderClient::hasOpenMeasuredRequests)
+        && !engine.hasUndecidedJourneys(acceptsJourneySample);
   }
 
   /** Ends the arrivals at {@code endNanos} on the loop's clock, and then runs {@code onEnded}. */
@@ -145,7 +170,10 @@ final class LoadPeriod {
 
   /** Records the end of every unfinished journey. The period must be idle. */
   void cutOffJourneys() {
-    engine.cutOffJourneys();
+    boolean isEarly =
+        loop.nanoTime() - originNanos - measuredDurationNanos < scenario.getMaxLoadTail().toNanos();
+    engine.cutOffJourneys(
+        acceptsJourneySample && isEarly ? JourneyEnd.CENSORED : JourneyEnd.CUT_OFF);
   }
 
   /** Skips each arrival that finds {@code maxCount} requests open. Only for a warm-up. */

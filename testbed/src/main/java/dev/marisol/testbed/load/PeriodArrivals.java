@@ -13,9 +13,13 @@ import java.util.List;
  * @param streams the starts of each population, or the one stream of a scenario without any
  * @param populations in the order of {@code streams}; empty for a scenario without any
  * @param schedule at first, the riders whose journeys are in progress at time zero
+ * @param resumedCounts by population, how many those are
  */
 record PeriodArrivals(
-    List<ArrivalStream> streams, List<PopulationDraws> populations, RiderSchedule schedule) {
+    List<ArrivalStream> streams,
+    List<PopulationDraws> populations,
+    RiderSchedule schedule,
+    List<Integer> resumedCounts) {
 
   /** What becomes of the journeys that would start before time zero. */
   enum EarlyStarts {
@@ -47,8 +51,9 @@ record PeriodArrivals(
                 : 0);
     if (scenario.workload().populations().isEmpty()) {
       return new PeriodArrivals(
-          List.of(new ArrivalStream(sources, load, seed)), List.of(), schedule);
+          List.of(new ArrivalStream(sources, load, seed)), List.of(), schedule, List.of());
     }
+    List<Integer> resumedCounts = new ArrayList<>();
     List<ArrivalStream> streams = new ArrayList<>();
     List<PopulationDraws> populations = new ArrayList<>();
     for (Population population : scenario.workload().populations()) {
@@ -56,15 +61,17 @@ record PeriodArrivals(
       ArrivalStream stream =
           draws.createStarts(
               sources, load, earlyStarts == EarlyStarts.OMITTED ? 0 : draws.getMaxDurationNanos());
+      int earlierCount = schedule.countRiders();
       if (earlyStarts == EarlyStarts.RESUMED) {
         for (Arrival start = stream.findNext(0); start != null; start = stream.findNext(0)) {
           resumeJourney(draws, draws.createRider(start), schedule);
         }
       }
+      resumedCounts.add(schedule.countRiders() - earlierCount);
       streams.add(stream);
       populations.add(draws);
     }
-    return new PeriodArrivals(streams, populations, schedule);
+    return new PeriodArrivals(streams, populations, schedule, resumedCounts);
   }
 
   /** Skips the requests of {@code rider} before time zero, and schedules the next if it has one. */

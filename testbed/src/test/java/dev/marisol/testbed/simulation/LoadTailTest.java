@@ -1,6 +1,7 @@
 package dev.marisol.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
@@ -36,6 +37,14 @@ class LoadTailTest {
       store: {capacity: 400, queue_timeout: 1s}
       recovery_window: 30s
       faults: [{at: 5s, type: slowdown, target: store, factor: 10, duration: 12s}]
+      """;
+
+  private static final String LONG_JOURNEYS =
+      """
+      workload: {rate: 100}
+      cache: {ttl: 1s}
+      populations: [{name: people, share: 1, journey: buy}]
+      journeys: {buy: [{request: availability, think_time: 14s}, {request: booking}]}
       """;
 
   @TempDir Path directory;
@@ -74,9 +83,7 @@ class LoadTailTest {
         directory,
         SimulationHooks.NONE);
 
-    RunEvents events = RunEvents.readLogs(EventLog.findLogs(directory));
-    long stopNanos = events.findEvents(Event.LoadStopped.class).get(0).timeNanos();
-    assertThat((double) (stopNanos - events.endNanos()) / 1e9).isBetween(minSeconds, maxSeconds);
+    assertThat(measureTailSeconds()).isBetween(minSeconds, maxSeconds);
   }
 
   @Test
@@ -95,6 +102,36 @@ class LoadTailTest {
     assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
     assertThat(people.finishedJourneys()).isEqualTo(people.journeyCount());
     assertThat(people.seatsSold()).isEqualTo(result.countSeatsSold());
+  }
+
+  /** Only the first run has a conclusive sample of journeys that started after the trigger. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "recovery_window: 16s; false",
+        "recovery_window: 2s; true",
+        "'recovery_window: 16s\nexpect: {controls_on: {max_lost_journeys: 0}}'; true"
+      })
+  void waitsForJourneysOnlyWithoutAConclusiveSample(String keys, boolean expectsWait)
+      throws Exception {
+    RunResult result =
+        SmallScenarios.simulateAndCheck(
+            ScenarioDocument.parse(CHAIN + LONG_JOURNEYS + keys, "test").resolve(),
+            "on",
+            directory,
+            SimulationHooks.NONE);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.countLostJourneys()).isZero();
+    assertThat(result.periods().last().get(Figure.JOURNEY_GOODPUT)).isEqualTo(1);
+    assertThat(measureTailSeconds()).isCloseTo(expectsWait ? 14 : 0, within(0.2));
+  }
+
+  private double measureTailSeconds() throws Exception {
+    RunEvents events = RunEvents.readLogs(EventLog.findLogs(directory));
+    long stopNanos = events.findEvents(Event.LoadStopped.class).get(0).timeNanos();
+    return (double) (stopNanos - events.endNanos()) / 1e9;
   }
 
   @Test
