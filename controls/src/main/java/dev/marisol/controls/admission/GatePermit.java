@@ -59,6 +59,12 @@ final class GatePermit implements Permit {
     this.rank = request.context().priority().level();
   }
 
+  /** Returns whether the request would use its pool without a permit if it were refused. */
+  @SuppressWarnings("ReferenceEquality") // An application's context may be equal to it.
+  boolean isUnsheddable() {
+    return request.context() == GatedDataSource.UNSHEDDABLE_FIRST_CONTEXT;
+  }
+
   /** Returns the permit of this gate that the nearest submitter of its task holds now, or null. */
   @Nullable GatePermit findSubmitterPermit() {
     for (CurrentPermit.Task task = submitter; task != null; task = task.submitter) {

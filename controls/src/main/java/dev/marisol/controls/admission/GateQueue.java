@@ -43,6 +43,9 @@ final class GateQueue {
   /** Bounds every wait, in case running requests never end. */
   static final long MAX_WAIT_NANOS = 30_000_000_000L;
 
+  /** Outlasts a round of {@link LimitTracker} at a limit that critical requests fill alone. */
+  private static final long MAX_STARVATION_NANOS = 3_000_000_000L;
+
   /** A request without a deadline is assumed to have at least this many baselines. */
   private static final int TIMEOUT_BASELINES = 20;
 
@@ -93,6 +96,9 @@ final class GateQueue {
   /** The rank of the last waiter that started. */
   private int lastRank;
 
+  /** When a waiter that {@linkplain GatePermit#isUnsheddable cannot be shed} last started. */
+  private long unsheddableStartNanos;
+
   private int runningCount;
   private int waitingCount;
   private boolean isUpdateScheduled;
@@ -108,6 +114,7 @@ final class GateQueue {
     long nowNanos = scheduler.nanoTime();
     this.estimator = bounds.isFixed() ? bounds::max : new AdaptiveLimit(bounds, loads, nowNanos);
     this.serverGuard = new ServerGuard(delayLimit, routes.values(), nowNanos);
+    this.unsheddableStartNanos = nowNanos;
     this.callbacks = new CallbackRunner(scheduler);
   }
 
@@ -254,6 +261,9 @@ final class GateQueue {
       route.budget.recordShed(nowNanos);
       return ShedReason.QUEUE_FULL;
     }
+    if (permit.isUnsheddable()) {
+      return null; // It would use the pool anyway, and then ahead of the critical waiters.
+    }
     if (route.getWaitingCount() == 0 && route.load.runningCount == 0) {
       return null; // The route gets the next free slot, and nothing else would measure it again.
     }
@@ -305,7 +315,7 @@ final class GateQueue {
     lastStartNanos = permit.lender == null ? nowNanos : lastStartNanos;
     estimator.recordStart(sample);
     load.lastStartNanos = nowNanos;
-    load.timeoutNanos = timeoutNanos;
+    load.recordTimeout(sample, timeoutNanos);
   }
 
   private long getTimeoutNanos(GatePermit permit) {
@@ -514,6 +524,7 @@ final class GateQueue {
   private void startWaiter(GatePermit permit, long nowNanos) {
     removeWaiter(permit);
     lastRank = permit.rank;
+    unsheddableStartNanos = permit.isUnsheddable() ? nowNanos : unsheddableStartNanos;
     startPermit(permit, nowNanos);
     admittedCount += permit.lender == null ? 1 : 0;
     notifications.add(
@@ -576,6 +587,12 @@ final class GateQueue {
     RouteQueue route = permit.route;
     Deadline deadline = permit.getContext().deadline();
     long waitNanos = nowNanos - permit.arrivalNanos;
+    if (permit.isUnsheddable()) {
+      // A refusal lets it pass the limit, which is right only if critical requests starve its kind.
+      return Math.min(waitNanos, nowNanos - unsheddableStartNanos) > MAX_STARVATION_NANOS
+          ? ShedReason.QUEUE_DELAY
+          : null;
+    }
     if (mayWaitUntilDeadline(permit, nowNanos)) {
       // The mean latency may still include a stall that has ended. A fifth of the time is left for
       // delays that the gate does not see, since a full queue gives every request the longest wait.

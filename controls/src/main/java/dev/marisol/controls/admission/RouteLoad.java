@@ -33,6 +33,12 @@ final class RouteLoad {
    */
   private static final double BOTTLENECK_HEALTHY_SHARE = 0.64;
 
+  /** Timeouts that differ by less than this factor count as equal. */
+  private static final int TIMEOUT_RATIO = 2;
+
+  /** After this many requests in a row with another timeout, the next one's is the usual one. */
+  private static final int MAX_UNUSUAL_TIMEOUT_COUNT = 3;
+
   final FailureBreaker breaker = new FailureBreaker();
   final BottleneckDetector bottleneckDetector = new BottleneckDetector();
   final DrainMeter drainMeter = new DrainMeter();
@@ -76,10 +82,14 @@ final class RouteLoad {
   /** The highest mean age since its group's trial began. */
   double peakAgeNanos;
 
-  /** The start and the timeout of the last request. */
+  /** The start of the last request. */
   long lastStartNanos;
 
+  /** The usual timeout, which a few requests with a very different one do not change. */
   long timeoutNanos;
+
+  /** The last requests in a row that had another timeout. */
+  private int unusualTimeoutCount;
 
   /** When a request last succeeded. */
   long successNanos;
@@ -146,17 +156,30 @@ final class RouteLoad {
     return healthyShare.orElse(hasBottleneck() ? BOTTLENECK_HEALTHY_SHARE : 1);
   }
 
+  /** Records the timeout of a request that starts, and marks one that is unusually long. */
+  void recordTimeout(Sample sample, long requestTimeoutNanos) {
+    boolean isLonger = requestTimeoutNanos / TIMEOUT_RATIO > timeoutNanos;
+    boolean isUnusual = isLonger || timeoutNanos / TIMEOUT_RATIO > requestTimeoutNanos;
+    if (isUnusual && sample.sequence > 0 && unusualTimeoutCount < MAX_UNUSUAL_TIMEOUT_COUNT) {
+      unusualTimeoutCount++;
+      sample.hasLongTimeout = isLonger;
+    } else {
+      unusualTimeoutCount = 0;
+      timeoutNanos = requestTimeoutNanos;
+    }
+  }
+
   void recordOutcome(Sample sample, long nowNanos) {
     if (sample.outcome == Outcome.IGNORED || sample.isHung) {
       return;
     }
     period.addSample(sample);
-    if (group != null && sample.sequence >= firstRoundSequence) {
+    if (group != null && sample.sequence >= firstRoundSequence && !sample.hasLongTimeout) {
       round.addSample(sample);
     }
     if (sample.outcome == Outcome.SUCCESS) {
       usefulConcurrency++;
-      if (breaker.isOpen()) {
+      if (breaker.isOpen() && !sample.hasLongTimeout) {
         drainMeter.recordSuccess(sample);
       }
       successNanos = nowNanos;

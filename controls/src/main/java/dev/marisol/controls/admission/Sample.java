@@ -38,6 +38,13 @@ final class Sample {
   final long timeoutNanos;
 
   final boolean hasDeadline;
+
+  /**
+   * Whether its timeout is far longer than is usual on its route. Such requests outwait the others,
+   * so their share grows as a limit falls, and their cost must not steer that limit.
+   */
+  boolean hasLongTimeout;
+
   boolean mayBeLongPoll;
   Outcome outcome = Outcome.PENDING;
 

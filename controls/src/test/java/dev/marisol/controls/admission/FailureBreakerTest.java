@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A route whose requests fail runs only probes, and one that is merely slow does not. */
 class FailureBreakerTest {
@@ -96,9 +95,6 @@ class FailureBreakerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A few fast requests with a long timeout distort the measurements of their route",
-      withExceptions = AssertionError.class)
   void fastRequestsWithALongTimeoutMakeNoOtherLate() {
     SimulatedService service = new SimulatedService(SimulatedService.Model.POOL, 1);
     service.slowdownFactor = 30;
@@ -119,7 +115,9 @@ class FailureBreakerTest {
     }
     service.offerLoad(2.0 / 30, 20);
 
-    assertThat(service.offerLoad(2.0 / 30, 60).getLateShare()).isLessThan(0.05);
+    SimulatedService.Counts counts = service.offerLoad(2.0 / 30, 60);
+    assertThat(counts.getLateShare()).isLessThan(0.05);
+    assertThat(counts.answeredCount).as("of a capacity of 800").isGreaterThan(680);
   }
 
   @Test

@@ -98,8 +98,26 @@ class UnsheddableRouteTest {
   }
 
   @Test
+  void normalSurgeCostsACriticalRouteLessThanOneInFiveHundred() {
+    assertThat(measureMeanCriticalLoss(Priority.NORMAL)).isLessThan(0.002);
+  }
+
+  @Test
+  void requestThatCriticalOnesStarveIsRefusedAfterThreeSeconds() {
+    Service service = new Service(5, 1);
+    service.scheduleLoad(Priority.CRITICAL, 70, 0, 6);
+    service.scheduleLoad(Priority.CRITICAL, 300, 6, 20);
+    service.clock.advance(Duration.ofSeconds(10));
+
+    var decision = service.gate.acquireAsync(GatedDataSource.UNSHEDDABLE_FIRST_CONTEXT);
+    service.clock.advance(Duration.ofMillis(3100));
+
+    assertThat(decision).isCompletedWithValueMatching(permit -> !permit.isGranted());
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Requests that start before the limit is proved cannot expire in the gate's queue",
+      value = "A limit that is lowered for a measurement can shed a burst of critical requests",
       withExceptions = AssertionError.class)
   void normalSurgeCostsACriticalRouteNothing() {
     assertThat(measureMeanCriticalLoss(Priority.NORMAL)).isZero();
