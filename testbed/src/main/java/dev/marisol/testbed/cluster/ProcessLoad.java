@@ -49,6 +49,7 @@ final class ProcessLoad implements LoadControl {
   private final Map<Integer, Long> skippedCountsByGenerator = new HashMap<>();
 
   private final CompletableFuture<Long> end = new CompletableFuture<>();
+  private boolean isBusyPolling;
   private Consumer<RiderSample> sampleSink = sample -> {};
 
   ProcessLoad(ProcessGroup group, Scenario scenario, ClusterLayout layout) {
@@ -76,15 +77,14 @@ final class ProcessLoad implements LoadControl {
         layout.listLocalGenerators(generatorCount).stream()
             .map(index -> new KeyPartition(index, generatorCount))
             .toList();
-    boolean isBusyPolling =
+    isBusyPolling =
         layout.hasLoadHosts()
             && hasHighRate()
             && partitions.stream().mapToInt(each -> each.countLoops(scenario, controls)).sum()
                 <= MAX_BUSY_POLLING_CORE_SHARE * CoreSet.countUsableCores();
     return Futures.runAll(
         partitions,
-        partition ->
-            startGenerator(loadScenario, controls, partition, runDirectory, null, isBusyPolling));
+        partition -> startGenerator(loadScenario, controls, partition, runDirectory, null));
   }
 
   /** Starts the generators of this host's share of a live chain's load. They send all keys. */
@@ -104,8 +104,12 @@ final class ProcessLoad implements LoadControl {
                 controls,
                 new KeyPartition(index, generatorCount),
                 group.getDirectory().getPath(),
-                slotCounts,
-                /* isBusyPolling= */ false));
+                slotCounts));
+  }
+
+  /** Returns whether this host's generators poll without sleeping. Such a host has no nodes. */
+  boolean isBusyPolling() {
+    return isBusyPolling;
   }
 
   boolean hasFailedGenerator() {
@@ -191,8 +195,7 @@ final class ProcessLoad implements LoadControl {
       ControlSet controls,
       KeyPartition partition,
       Path runDirectory,
-      @Nullable Map<Tier, Integer> liveSlotCounts,
-      boolean isBusyPolling) {
+      @Nullable Map<Tier, Integer> liveSlotCounts) {
     GeneratorLaunch launch =
         new GeneratorLaunch(
             loadScenario.yaml(),

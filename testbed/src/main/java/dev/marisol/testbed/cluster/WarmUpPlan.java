@@ -97,7 +97,8 @@ final class WarmUpPlan {
 
           @Override
           public long getCpuNanos() {
-            return group.sumCpuNanos();
+            // A generator that polls without sleeping uses its core whatever its code costs.
+            return load.isBusyPolling() ? 0 : group.sumCpuNanos();
           }
 
           @Override
