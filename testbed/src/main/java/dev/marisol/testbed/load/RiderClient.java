@@ -31,6 +31,12 @@ final class RiderClient {
 
   private static final RequestContext RETRY_CONTEXT = RequestContext.DEFAULT.asRetry();
 
+  /**
+   * One for each adjacent cell. A further shed suggests that all gateways are overloaded, where a
+   * resend only takes CPU from answers. See journal/standing-loop-queue.md.
+   */
+  private static final int MAX_RESENT_SHEDS = 2;
+
   private final EventLoop loop;
   private final Caller[] gateways;
   private final RiderRoutes routes;
@@ -159,7 +165,7 @@ final class RiderClient {
     private @Nullable OpenAttempt endedAttempt;
 
     private boolean mayHaveReachedStore;
-    private boolean wasShed;
+    private int shedCount;
     private boolean answered;
     private boolean waitlisted;
     private boolean counted;
@@ -324,18 +330,19 @@ final class RiderClient {
         waitlisted |= observer != null && observer.onAttemptEnded(outcome, reply);
         if (answered || waitlisted) {
           scheduleAttempt(RiderPolicy.NEVER, endNanos);
-        } else if (reply == Refusal.LOCAL_SHED && !wasShed && routes.countGateways() > 1) {
-          // One overloaded gateway is a partial failure. A second shed suggests that all are.
+        } else if (reply == Refusal.LOCAL_SHED
+            && shedCount < Math.min(MAX_RESENT_SHEDS, routes.countGateways() - 1)) {
+          // One overloaded gateway is a partial failure.
           if (isLatest) {
             if (policy.failover()) {
-              nextGateway = routes.selectGatewayAfterShed(arrival, nextGateway);
+              nextGateway = routes.selectGatewayAfterShed(arrival, nextGateway, shedCount);
             }
             scheduleRetry(Outcome.UNAVAILABLE, endNanos);
           }
         } else if (isLatest || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);
         }
-        wasShed |= outcome == Outcome.SHED;
+        shedCount += outcome == Outcome.SHED ? 1 : 0;
         boolean last = openCount == 0 && timer == null && !isQueued();
         Attempt ended =
             new Attempt(

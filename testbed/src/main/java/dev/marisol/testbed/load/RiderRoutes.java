@@ -122,7 +122,7 @@ final class RiderRoutes {
       }
       if (tryCount == maxTryCount) {
         // The zone of the first try is the most likely to be lost.
-        return selectAdjacentGateway(arrival, gateway);
+        return selectAdjacentGateway(arrival, gateway, 0);
       }
     }
     if (count == 1 || current < 0) {
@@ -179,10 +179,13 @@ final class RiderRoutes {
   /**
    * Returns the gateway for the retry of an attempt that its gateway shed. One popular key can
    * overload all gateways of a cell, so that is {@code nextGateway} only if there is no other cell.
-   * Otherwise it is in the same zone, which the rider has not tried.
+   * Otherwise it is in the same zone, which the rider has not tried. The two adjacent cells take
+   * turns, by {@code earlierShedCount}.
    */
-  int selectGatewayAfterShed(Arrival arrival, int nextGateway) {
-    return cells.getCount() == 1 ? nextGateway : selectAdjacentGateway(arrival, nextGateway);
+  int selectGatewayAfterShed(Arrival arrival, int nextGateway, int earlierShedCount) {
+    return cells.getCount() == 1
+        ? nextGateway
+        : selectAdjacentGateway(arrival, nextGateway, earlierShedCount);
   }
 
   /** Returns a gateway of a cell that has keys of {@code shard}. {@code offset} selects which. */
@@ -196,14 +199,16 @@ final class RiderRoutes {
 
   /**
    * Returns a seeded gateway of the two cells beside that of the arrival's key, but not of that. If
-   * possible, it is in the zone of {@code zoneGateway}.
+   * possible, it is in the zone of {@code zoneGateway}. An odd {@code visitCount} selects the other
+   * cell.
    */
-  private int selectAdjacentGateway(Arrival arrival, int zoneGateway) {
+  private int selectAdjacentGateway(Arrival arrival, int zoneGateway, int visitCount) {
     int cell = cells.getCellOfKey(arrival.key());
     long hash = HashCommon.murmurHash3(~arrival.requestId());
+    int direction = (hash < 0 ? -1 : 1) * (visitCount % 2 == 0 ? 1 : -1);
     return selectPreferred(
-        gatewaysByCell[Math.floorMod(cell + (hash < 0 ? -1 : 1), cells.getCount())],
-        hash,
+        gatewaysByCell[Math.floorMod(cell + direction, cells.getCount())],
+        hash + visitCount,
         candidate ->
             Arrays.binarySearch(gatewaysByCell[cell], candidate) >= 0
                 ? 0

@@ -39,7 +39,23 @@ class GatewayOverloadTest {
                 .formatted(seed));
 
     assertThat(seconds.subList(9, 13))
-        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.98));
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
+  }
+
+  /** Half of the first resends of each overloaded cell go to the other. */
+  @Test
+  void twoOverloadedCellsUseTheSpareCapacityOfAThird() throws Exception {
+    List<Figures> seconds =
+        simulateChain(
+            """
+            topology: {gateways: 18, booking_nodes: 18, cache_nodes: 3, store_shards: 3}
+            workload: {rate: 13000, booking_share: 0.002}
+            faults:
+              - {at: 3s, type: kill, target: [gateway-0, gateway-1, gateway-2, gateway-6, gateway-7, gateway-8]}
+            """);
+
+    assertThat(seconds.subList(9, 13))
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
   }
 
   /** Refusing the excess and its resends needs under a twentieth of the CPU. */

@@ -171,8 +171,8 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"on, 2", "on-without-failover, 1"})
-  void retriesOnlyTheFirstLocalShedBeforeItsRetryAfter(String controls, int attemptCount)
+  @CsvSource({"on, 3", "on-without-failover, 1"})
+  void retriesOnlyTwoLocalShedsBeforeTheirRetryAfter(String controls, int attemptCount)
       throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, controls);
     fixture.gateways.script = replyWith(Refusal.LOCAL_SHED);

@@ -43,7 +43,7 @@ class RiderRoutesTest {
 
       assertThat(tried.subList(0, 3)).doesNotHaveDuplicates().isSubsetOf(cellGateways);
       assertThat(tried.get(3)).isNotIn(cellGateways);
-      assertThat(routes.selectGatewayAfterShed(arrival, tried.get(1))).isNotIn(cellGateways);
+      assertThat(routes.selectGatewayAfterShed(arrival, tried.get(1), 0)).isNotIn(cellGateways);
       assertThat(Set.copyOf(tried)).hasSize(gatewayCount);
     }
   }
