@@ -16,6 +16,7 @@ final class CacheClient implements Destination {
   private final Endpoint endpoint;
   private final Destination filtered;
   private final long slowDelayNanos;
+  private final long hedgeDelayNanos;
   private final long holdNanos;
   private final OpenLookups openLookups = new OpenLookups();
   private boolean wasSlow;
@@ -27,6 +28,7 @@ final class CacheClient implements Destination {
     this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
     this.filtered = calls.wrapCache(endpoint);
     this.slowDelayNanos = failover == null ? Long.MAX_VALUE : FailoverTimes.MIN_DELAY_NANOS;
+    this.hedgeDelayNanos = failover == null ? Long.MAX_VALUE : failover.getHedgeDelay().toNanos();
     this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
   }
 
@@ -44,9 +46,20 @@ final class CacheClient implements Destination {
    * open lookup.
    */
   boolean isSlowerThan(long roundTripNanos) {
-    return Math.max(endpoint.getRoundTripNanos(), openLookups.getMaxAgeNanos(clock.nanoTime()))
-            - roundTripNanos
-        > slowDelayNanos;
+    return estimateLookupNanos() - roundTripNanos > slowDelayNanos;
+  }
+
+  /**
+   * Returns how much longer a lookup waits for this node before the store is asked too, or 0.
+   * Stalls below the hedge delay are ordinary on a busy host, and a query for each lookup in them
+   * would take the store's spare capacity. See journal/store-load-with-stalls.md.
+   */
+  long getRemainingHedgeDelayNanos() {
+    return Math.max(0, hedgeDelayNanos - estimateLookupNanos());
+  }
+
+  private long estimateLookupNanos() {
+    return Math.max(endpoint.getRoundTripNanos(), openLookups.getMaxAgeNanos(clock.nanoTime()));
   }
 
   /**
@@ -74,19 +87,10 @@ final class CacheClient implements Destination {
     openLookups.addLookup(sendNanos);
     filtered.sendCall(
         call,
-        new ReplyListener<>() {
-          @Override
-          public void onReply(Message reply) {
-            openLookups.removeLookupsThrough(sendNanos);
-            listener.onReply(reply);
-          }
-
-          @Override
-          public void onSilence() {
-            // The lookup may be lost, and the node's health now accounts for it.
-            openLookups.removeLookupsThrough(sendNanos);
-            listener.onSilence();
-          }
-        });
+        listener.interceptReply(
+            reply -> {
+              openLookups.removeLookupsThrough(sendNanos);
+              listener.onReply(reply);
+            }));
   }
 }

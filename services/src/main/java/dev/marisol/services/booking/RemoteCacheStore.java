@@ -1,7 +1,7 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.cache.CacheCallback;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
@@ -35,7 +35,7 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
   private final ObjIntConsumer<Miss> missListener;
   private final IntConsumer hitListener;
   private final IntPredicate mayConnect;
-  private final NanoClock clock;
+  private final Scheduler scheduler;
   private final @Nullable ClockReading[] readings;
 
   /** By cache node and shard, whether the latest reply showed that the node lacks that feed. */
@@ -49,13 +49,13 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
       ObjIntConsumer<Miss> missListener,
       IntConsumer hitListener,
       IntPredicate mayConnect,
-      NanoClock clock) {
+      Scheduler scheduler) {
     this.topology = topology;
     this.downstream = downstream;
     this.missListener = missListener;
     this.hitListener = hitListener;
     this.mayConnect = mayConnect;
-    this.clock = clock;
+    this.scheduler = scheduler;
     this.readings = new ClockReading[topology.countSlots(Tier.CACHE)];
   }
 
@@ -71,10 +71,14 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
     Health health = cache.getHealth();
     if (health == Health.DOWN || isFutileWait(key, cacheIndex)) {
       callback.onValue(UNAVAILABLE);
-    } else if (cache.isSlow() || health != Health.HEALTHY) {
-      new PendingGet(key, context, callback).onSilence();
+    } else if (cache.getRemainingHedgeDelayNanos() == 0) {
+      new PendingGet(key, context, callback).reportSilence();
     } else {
-      new PendingGet(key, context, callback).send(cacheIndex);
+      PendingGet get = new PendingGet(key, context, callback);
+      get.send(cacheIndex);
+      if (cache.isSlow() || health != Health.HEALTHY) {
+        get.onSilence();
+      }
     }
   }
 
@@ -163,16 +167,18 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
 
   private CacheLookup<SeatSnapshot> recordMiss(int key, int cacheIndex, Miss miss) {
     missListener.accept(miss, cacheIndex);
-    readings[cacheIndex] = new ClockReading(miss.token(), clock.nanoTime());
+    readings[cacheIndex] = new ClockReading(miss.token(), scheduler.nanoTime());
     staleFeeds.set(getFeedIndex(key, cacheIndex), !miss.feedCurrent());
-    return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(clock));
+    return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(scheduler));
   }
 
   private final class PendingGet implements ReplyListener<Message> {
     private final int key;
     private final RequestContext context;
 
-    /** Gets the reply, or a report as soon as the node goes silent. Null afterwards. */
+    /**
+     * Gets the reply, or a report once the node has been late for the hedge delay. Null afterwards.
+     */
     private @Nullable CacheCallback<CacheLookup<SeatSnapshot>> callback;
 
     /** After a silence, completes with the first reply to the original or the repeated call. */
@@ -200,7 +206,7 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
       CacheLookup<SeatSnapshot> lookup;
       if (reply instanceof SeatSnapshot hit) {
         hitListener.accept(key);
-        lookup = new CacheLookup.Hit<>(hit.toEntry(clock));
+        lookup = new CacheLookup.Hit<>(hit.toEntry(scheduler));
       } else {
         lookup = reply instanceof Miss miss ? recordMiss(key, cacheIndex, miss) : UNAVAILABLE;
       }
@@ -213,6 +219,13 @@ final class RemoteCacheStore implements CallbackCacheStore<Integer, SeatSnapshot
 
     @Override
     public void onSilence() {
+      if (callback != null) {
+        scheduler.schedule(
+            downstream.connectCache(cacheIndex).getRemainingHedgeDelayNanos(), this::reportSilence);
+      }
+    }
+
+    void reportSilence() {
       completeOnce(new CacheLookup.Unavailable<>(this::retry));
     }
 

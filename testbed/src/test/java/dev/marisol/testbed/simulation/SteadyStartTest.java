@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,32 @@ class SteadyStartTest {
         .isCloseTo(off.get(Figure.STORE_UTILIZATION), within(0.02));
     assertThat(on.get(Figure.NEAR_CACHE_ENTRIES) / on.get(Figure.CACHE_ENTRIES))
         .isBetween(0.24, 0.25);
+  }
+
+  /** The nodes are stopped for a third of the time, as on a machine with much steal time. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cache-1", "booking-0"})
+  void stallsLeaveTheStoreAsBusyWithControlsAsWithout(String node) throws Exception {
+    String pauses =
+        IntStream.range(0, 40)
+            .mapToObj(
+                index ->
+                    "{at: %dms, type: pause, target: %s, duration: %dms}"
+                        .formatted(1000 + 270 * index, node, 40 + index % 5 * 25))
+            .collect(Collectors.joining(", ", "faults=[", "]"));
+    Scenario scenario =
+        SmallScenarios.shrink(
+            ScenarioDocument.load("steady"),
+            "scale=0.2",
+            "store.capacity=7000",
+            "recovery_window=1s",
+            "trigger={at: 12s, duration: 1s}",
+            pauses);
+    Figures off = simulateScenario(scenario, "off").periods().preTrigger();
+    Figures on = simulateScenario(scenario, "on").periods().preTrigger();
+
+    assertThat(on.get(Figure.STORE_UTILIZATION))
+        .isCloseTo(off.get(Figure.STORE_UTILIZATION), within(0.02));
   }
 
   /** A preload that ignored the journeys in progress would give a hit ratio of about 60%. */

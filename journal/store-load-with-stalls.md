@@ -1,0 +1,52 @@
+# Controls on loaded the store more on machines with steal time
+
+## Problem
+
+Compared runs must load the store alike before the trigger, within two points. On 24 virtual machines, `national-release` had the store 79% busy with controls on and 70% with them off.
+The hit ratios were 93.1% and 94.5%. One machine never showed it, and [four clusters](national-release-on-real-machines.md) left it untraced.
+
+## Cause
+
+The simulation has half of that topology at 13,500 requests/s, with a round trip of 3 ms. A third of one tier's nodes are paused for 10 to 120 ms at a time, 30% of the time. Figures are means of 17 s, of one seed.
+
+| paused nodes | store busy, controls on | hit ratio |
+|---|--:|--:|
+| None | 75.8% | 94.0% |
+| Gateways | 76.0% | 94.0% |
+| Booking nodes | 80.8% | 93.5% |
+| Cache nodes | 85.6% | 93.2% |
+| Cache nodes, with controls off | 77.4% | 93.9% |
+
+A booking node took a cache node for slow once a lookup was 30 ms old, and then sent each further lookup to the store too, at the lowest priority. Those queries fill whatever capacity the store has left, and each counts as a miss.
+A booking node that was paused itself found its own lookups old, and did the same.
+
+The guesses were late feed relays, ageing of the preload, and edge caches that hide reads from the cache tier's LRU. None is needed to explain it: a feed may lag by 1.9 s, ageing is the same for both control sets, and these caches never evict.
+
+## Fix
+
+The query is a hedge, so it now waits for the hedge delay of the gateways, a fifth of the rider's timeout. The time for which an earlier lookup on that node has already waited counts toward it. So in an outage only the first 200 ms change.
+
+| paused nodes | before | after | controls off |
+|---|--:|--:|--:|
+| Cache nodes | 85.6% | 75.6% | 77.4% |
+| Booking nodes | 80.8% | 76.3% | |
+| Both, for up to 300 ms and 55% of the time | 93.5% | 83.0% | Collapsed |
+
+| option, not built | why not |
+|---|---|
+| A budget for these queries | One that keeps the store within two points is of no use in an outage |
+| A hedge once the node has been over 30 ms late for 200 ms | A loaded machine stays that late for minutes |
+
+## Cost
+
+A read that a local copy or the store could answer waits for a stalled cache node for up to 170 ms longer. The first 120 stored incidents of up to 8,000 requests/s with a pause, delay, partition, packet fault or CPU limit on a cache node
+lost 202 requests each, against 233 before (95% interval of the change: -98 to +3). The worst increase was 72 requests. `shed_latency` broke in 14 both times.
+
+## What remains
+
+A stalled *store* now makes the difference negative. Its leader then has a backlog, and `deferred-expiry` serves expired entries without a refresh, as it does in any overload.
+With 10% of such pauses, of 5 to 80 ms, on a third of all tiers, the store is 75.0% busy with controls on and 77.9% with them off. Before, the two errors partly cancelled, at 79.5%.
+
+## Test
+
+`SteadyStartTest.stallsLeaveTheStoreAsBusyWithControlsAsWithout`. It failed with 64.0% against 60.2%.
