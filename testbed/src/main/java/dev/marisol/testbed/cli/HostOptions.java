@@ -68,6 +68,9 @@ final class HostOptions {
       description = "Puts load generators on the first N hosts only. Default: on all.")
   private @Nullable Integer generatorHostCount;
 
+  /** Derived once, since that is slow by design and each planned run needs a host list. */
+  private @Nullable String sharedKey;
+
   /** Gives a run that scales enough spares to reach its counts with half of its hosts. */
   static ScenarioDocument addSpares(ScenarioDocument document) {
     Topology topology = document.resolve().topology();
@@ -109,8 +112,16 @@ final class HostOptions {
         Objects.requireNonNullElse(generatorHostCount, names.size()),
         basePort,
         Objects.requireNonNullElse(bindHost, ALL_ADDRESSES),
-        SharedSecret.deriveKey(
-            Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""), names));
+        getSharedKey());
+  }
+
+  private String getSharedKey() {
+    if (sharedKey == null) {
+      sharedKey =
+          SharedSecret.deriveKey(
+              Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""), names);
+    }
+    return sharedKey;
   }
 
   private HostList createHostList(
