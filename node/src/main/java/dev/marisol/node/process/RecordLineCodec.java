@@ -11,9 +11,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
-import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -85,13 +82,9 @@ public record RecordLineCodec<T>(Class<T> type) {
       output.writeUTF(constant.name());
     } else if (value instanceof IntList numbers) {
       // A warm state has millions of numbers, which must not each become an object.
-      ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * numbers.size());
-      bytes.asIntBuffer().put(numbers.toIntArray());
-      writeBytes(output, 'i', bytes.array());
+      writeBytes(output, 'i', DeltaVarints.encodeValues(numbers.size(), numbers::getInt));
     } else if (value instanceof LongList numbers) {
-      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * numbers.size());
-      bytes.asLongBuffer().put(numbers.toLongArray());
-      writeBytes(output, 'j', bytes.array());
+      writeBytes(output, 'j', DeltaVarints.encodeValues(numbers.size(), numbers::getLong));
     } else if (value instanceof Collection<?> elements) {
       output.write(value instanceof Set ? 'S' : 'L');
       writeValues(output, elements);
@@ -162,20 +155,20 @@ public record RecordLineCodec<T>(Class<T> type) {
   }
 
   private static IntList readInts(DataInputStream input) throws IOException {
-    IntBuffer buffer = readBytes(input).asIntBuffer();
-    int[] numbers = new int[buffer.remaining()];
-    buffer.get(numbers);
-    return IntArrayList.wrap(numbers);
+    byte[] bytes = readBytes(input);
+    IntList numbers = new IntArrayList(DeltaVarints.countValues(bytes));
+    DeltaVarints.decodeValues(bytes, number -> numbers.add((int) number));
+    return numbers;
   }
 
   private static LongList readLongs(DataInputStream input) throws IOException {
-    LongBuffer buffer = readBytes(input).asLongBuffer();
-    long[] numbers = new long[buffer.remaining()];
-    buffer.get(numbers);
-    return LongArrayList.wrap(numbers);
+    byte[] bytes = readBytes(input);
+    LongList numbers = new LongArrayList(DeltaVarints.countValues(bytes));
+    DeltaVarints.decodeValues(bytes, numbers::add);
+    return numbers;
   }
 
-  private static ByteBuffer readBytes(DataInputStream input) throws IOException {
+  private static byte[] readBytes(DataInputStream input) throws IOException {
     int byteCount = input.readInt();
     if (byteCount < 0 || byteCount > input.available()) {
       throw new IOException(
@@ -183,7 +176,7 @@ public record RecordLineCodec<T>(Class<T> type) {
     }
     byte[] bytes = new byte[byteCount];
     input.readFully(bytes);
-    return ByteBuffer.wrap(bytes);
+    return bytes;
   }
 
   private static Map<?, ?> readMap(DataInputStream input)

@@ -39,7 +39,10 @@ class NodeProtocolTest {
             new NodeCommand.RestoreLifetimes(5),
             new NodeCommand.PreloadCache(
                 new WarmState(
-                    IntList.of(7), LongList.of(Long.MAX_VALUE), IntList.of(7, -8), List.of(1, 2))));
+                    IntList.of(7),
+                    LongList.of(Long.MAX_VALUE),
+                    IntList.of(7, -8),
+                    IntList.of(1, 2))));
     List<NodeAddress> addresses =
         Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
     NodeLaunch launch =

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,13 @@ public class RecordLineCodecTest {
       assertThat(line).as("seed %d", seed).matches("[A-Za-z0-9+/=]+");
       assertThat(CODEC.decode(line)).as("seed %d", seed).isEqualTo(sample);
     }
+  }
+
+  @Test
+  void encodesSortedNumbersInAboutOneByteEach() {
+    Sample sample = new Sample(0, IntArrayList.toList(IntStream.range(1 << 20, 2 << 20)));
+
+    assertThat(encodeBytes(sample)).hasSizeLessThan((1 << 20) + 100);
   }
 
   @Test
@@ -85,7 +95,7 @@ public class RecordLineCodecTest {
   }
 
   private static @Nullable Object drawValue(SplittableRandom random, int depth) {
-    return switch (random.nextInt(depth == 0 ? 7 : 11)) {
+    return switch (random.nextInt(depth == 0 ? 7 : 13)) {
       case 0 -> null;
       case 1 -> random.nextBoolean();
       case 2 -> random.nextInt();
@@ -103,6 +113,8 @@ public class RecordLineCodecTest {
         drawValues(random, depth - 1).forEach(key -> map.put(key, drawValue(random, depth - 1)));
         yield map;
       }
+      case 10 -> IntArrayList.toList(random.ints(random.nextInt(20)).map(n -> n >> (n & 31)));
+      case 11 -> LongArrayList.toList(random.longs(random.nextInt(20)).map(n -> n >> (n & 63)));
       default -> drawSample(random, depth - 1);
     };
   }

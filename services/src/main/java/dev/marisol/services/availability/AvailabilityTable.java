@@ -153,8 +153,8 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
     long lifetimeNanos =
         Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
     for (int index = 0; index < state.keys().size(); index++) {
-      int key = state.keys().get(index);
-      long ttlNanos = state.remainingTtlNanos().get(index);
+      int key = state.keys().getInt(index);
+      long ttlNanos = state.remainingTtlNanos().getLong(index);
       long ageNanos = settings.cache().changeFeed() ? 0 : Math.max(0, lifetimeNanos - ttlNanos);
       putValue(
           key,

@@ -1,7 +1,8 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.controls.cache.PopularityEstimator;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * What one node's caches hold in the steady state, before any seat is sold.
@@ -11,11 +12,9 @@ import java.util.List;
  * @param readCounts parallel to {@code countedKeys}; the counts of a {@link PopularityEstimator}
  */
 public record WarmState(
-    List<Integer> keys,
-    List<Long> remainingTtlNanos,
-    List<Integer> countedKeys,
-    List<Integer> readCounts) {
-  public static final WarmState EMPTY = new WarmState(List.of(), List.of(), List.of(), List.of());
+    IntList keys, LongList remainingTtlNanos, IntList countedKeys, IntList readCounts) {
+  public static final WarmState EMPTY =
+      new WarmState(IntList.of(), LongList.of(), IntList.of(), IntList.of());
 
   /** Replaces the counts of {@code popularity}, if this state has any. */
   public void restoreCounts(PopularityEstimator popularity) {
@@ -23,7 +22,7 @@ public record WarmState(
       popularity.clear();
     }
     for (int index = 0; index < countedKeys.size(); index++) {
-      popularity.restoreCount(countedKeys.get(index), readCounts.get(index));
+      popularity.restoreCount(countedKeys.getInt(index), readCounts.getInt(index));
     }
   }
 }

@@ -69,9 +69,9 @@ final class EdgePopularity {
     readCount = 0;
     forwardedCount = 0;
     for (int index = 0; index < state.countedKeys().size(); index++) {
-      int count = state.readCounts().get(index);
+      int count = state.readCounts().getInt(index);
       readCount += count;
-      forwardedCount += cachedKeys.contains((int) state.countedKeys().get(index)) ? 0 : count;
+      forwardedCount += cachedKeys.contains(state.countedKeys().getInt(index)) ? 0 : count;
     }
   }
 }

@@ -20,6 +20,8 @@ import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metrics;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,7 +69,8 @@ class AvailabilityCacheTest {
   @Test
   void countsAPreloadedTtlFromTheStartOfTheRun() {
     applyPoll(0);
-    cache.reset(new WarmState(List.of(KEY), List.of(2 * SECOND), List.of(), List.of()));
+    cache.reset(
+        new WarmState(IntList.of(KEY), LongList.of(2 * SECOND), IntList.of(), IntList.of()));
     world.runFor(3 * SECOND);
     applyPoll(0);
     cache.restoreLifetimes(SECOND);

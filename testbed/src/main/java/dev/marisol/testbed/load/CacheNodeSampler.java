@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,7 +30,7 @@ record CacheNodeSampler(KeyHistory history, Scenario.Cache cache, RandomGenerato
       keys.add(key);
       ttlNanos.add(sampleTtlNanos(key, idleSeconds[order[rank]], evictionSeconds));
     }
-    return new WarmState(keys, ttlNanos, List.of(), List.of());
+    return new WarmState(keys, ttlNanos, IntList.of(), IntList.of());
   }
 
   /** Returns the entries of a node that evicts by {@code counts}. */

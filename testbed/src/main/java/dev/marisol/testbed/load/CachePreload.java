@@ -265,7 +265,7 @@ public final class CachePreload {
     // A key that the gateways hold arrives once per gateway of its cell and lifetime.
     BitSet gatewayKeys = new BitSet();
     for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
-      getState(nodeIndex).keys().forEach(gatewayKeys::set);
+      getState(nodeIndex).keys().intStream().forEach(gatewayKeys::set);
     }
     double refillShare =
         (double) topology.gateways()
@@ -300,10 +300,10 @@ public final class CachePreload {
 
   private void indexEntries(WarmState state) {
     for (int index = 0; index < state.keys().size(); index++) {
-      int key = state.keys().get(index);
+      int key = state.keys().getInt(index);
       cachedKeys.set(key);
       if (ttlNanosByKey.length > 0) {
-        ttlNanosByKey[key] = state.remainingTtlNanos().get(index);
+        ttlNanosByKey[key] = state.remainingTtlNanos().getLong(index);
       }
     }
   }

@@ -98,7 +98,9 @@ class CachePreloadTest {
   private static List<Integer> listKeys(CachePreload preload, Topology topology, Tier tier) {
     return IntStream.range(0, topology.countNodes(tier))
         .boxed()
-        .flatMap(index -> preload.getState(topology.getFirstIndex(tier) + index).keys().stream())
+        .flatMap(
+            index ->
+                preload.getState(topology.getFirstIndex(tier) + index).keys().intStream().boxed())
         .toList();
   }
 
@@ -113,13 +115,13 @@ class CachePreloadTest {
     LongSummaryStatistics lifetimes = new LongSummaryStatistics();
     for (int cacheNode = 0; cacheNode < topology.cacheNodes(); cacheNode++) {
       WarmState entries = preload.getState(topology.getFirstIndex(Tier.CACHE) + cacheNode);
-      assertThat(entries.keys().stream().map(key -> Placement.getCacheNode(key, topology)))
+      assertThat(entries.keys().intStream().map(key -> Placement.getCacheNode(key, topology)))
           .containsOnly(cacheNode);
       entryCount += entries.keys().size();
       for (int index = 0; index < entries.keys().size(); index++) {
-        long ttlNanos = entries.remainingTtlNanos().get(index);
+        long ttlNanos = entries.remainingTtlNanos().getLong(index);
         if (ttlNanos > 0) {
-          hitRatio += keys.getProbability(entries.keys().get(index));
+          hitRatio += keys.getProbability(entries.keys().getInt(index));
           lifetimes.accept(ttlNanos);
         }
       }
