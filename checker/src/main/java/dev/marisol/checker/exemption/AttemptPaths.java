@@ -7,11 +7,10 @@ import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
 /**
  * The faults on the paths that one failed attempt can have taken. There is one path through each
@@ -34,10 +33,10 @@ final class AttemptPaths {
    * @param messageCounts the affected messages on each path
    * @param minAddedNanos the time that it can have added on the least affected path
    */
-  private record PathFault(
-      FaultEffect effect, IntList messageCounts, long minAddedNanos, boolean undetectable) {
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record PathFault(FaultEffect effect, int[] messageCounts, long minAddedNanos) {
     boolean isOnPath(int path) {
-      return messageCounts.getInt(path) > 0;
+      return messageCounts[path] > 0;
     }
   }
 
@@ -48,6 +47,7 @@ final class AttemptPaths {
   private final int homePath;
   private final int[] paths;
   private final List<PathFault> faults = new ArrayList<>();
+  private final List<PathFault> undetectableFaults = new ArrayList<>();
 
   /** What the largest fault adds on the path where that is least, once all faults are added. */
   private long leastImpairmentNanos = NOT_COMPUTED;
@@ -62,10 +62,15 @@ final class AttemptPaths {
   }
 
   void addFault(FaultEffect effect, int[] messageCounts, boolean undetectable) {
-    long minAddedNanos =
-        effect.getAddedNanos(
-            attempt, streamPaths().map(path -> messageCounts[path]).min().orElseThrow());
-    faults.add(new PathFault(effect, IntList.of(messageCounts), minAddedNanos, undetectable));
+    int minCount = Integer.MAX_VALUE;
+    for (int path : paths) {
+      minCount = Math.min(minCount, messageCounts[path]);
+    }
+    PathFault fault = new PathFault(effect, messageCounts, effect.getAddedNanos(attempt, minCount));
+    faults.add(fault);
+    if (undetectable) {
+      undetectableFaults.add(fault);
+    }
   }
 
   /**
@@ -94,8 +99,8 @@ final class AttemptPaths {
           && (isExpectedPath(path) || mayHaveBypassedHome())) {
         passed.forEach(delay -> delay.effect().countDelayedRefusal(path, attempt));
         boolean isPromptOnEveryPath =
-            streamPaths()
-                .allMatch(other -> sumAddedNanos(delays, other, MAX_REROUTE_NANOS) >= excessNanos);
+            holdsOnEveryPath(
+                other -> sumAddedNanos(delays, other, MAX_REROUTE_NANOS) >= excessNanos);
         return attempt.route() != null || (isPromptOnEveryPath && isExpectedPath(path))
             ? Timeliness.PROMPT
             : Timeliness.UNDECIDED;
@@ -128,16 +133,17 @@ final class AttemptPaths {
    * @param electionNanos time that an election can have added on every path
    */
   Timeliness attributeToUndetectableFaults(long electionNanos) {
-    List<PathFault> undetectable = faults.stream().filter(PathFault::undetectable).toList();
-    if ((!undetectable.isEmpty() || electionNanos > 0)
-        && streamPaths().allMatch(path -> explainsFailure(faults, path, electionNanos))
-        && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
+    if (undetectableFaults.isEmpty() && electionNanos <= 0) {
+      return Timeliness.LATE;
+    }
+    IntPredicate isUnexplained = path -> !explainsFailure(undetectableFaults, path, electionNanos);
+    if (holdsOnEveryPath(path -> explainsFailure(faults, path, electionNanos))
+        && !holdsOnEveryPath(isUnexplained)) {
       return Timeliness.EXEMPT;
     }
     boolean hasRoute = attempt.route() != null;
-    if (streamPaths()
-        .filter(path -> hasRoute ? mayHaveTaken(path) : path == homePath)
-        .noneMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
+    if (holdsOnEveryPath(
+        path -> !(hasRoute ? mayHaveTaken(path) : path == homePath) || isUnexplained.test(path))) {
       return Timeliness.LATE;
     }
     return hasRoute ? Timeliness.EXEMPT : Timeliness.UNDECIDED;
@@ -201,10 +207,15 @@ final class AttemptPaths {
   }
 
   private long getAddedNanos(PathFault fault, int path) {
-    return fault.effect().getAddedNanos(attempt, fault.messageCounts().getInt(path));
+    return fault.effect().getAddedNanos(attempt, fault.messageCounts()[path]);
   }
 
-  private IntStream streamPaths() {
-    return IntStream.of(paths);
+  private boolean holdsOnEveryPath(IntPredicate condition) {
+    for (int path : paths) {
+      if (!condition.test(path)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

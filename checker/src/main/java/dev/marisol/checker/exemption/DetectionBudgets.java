@@ -24,19 +24,29 @@ final class DetectionBudgets {
   /** Bounds the memory of {@link #seriesByPath} in a run with many faults. */
   private static final int MAX_PATH_COUNT = 10_000;
 
-  private record PathKey(FaultEffect effect, FaultScope.Ends ends) {}
+  private record PathKey(FaultEffect effect, ChainLayout.Ends ends) {}
 
   private final Map<FaultScope.Link, Series> seriesByLink = new HashMap<>();
 
   /** Joining a series again changes nothing, so its result is kept until a series is replaced. */
   private final Map<PathKey, List<Series>> seriesByPath = new HashMap<>();
 
+  private final ChainLayout layout;
+
+  DetectionBudgets(ChainLayout layout) {
+    this.layout = layout;
+  }
+
   /** Returns whether a link that {@code effect} has on the attempt's path can still exempt it. */
   boolean coversAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
     List<Series> series = listSeries(effect, attempt, booking);
     Interval interval = effect.getUndetectedInterval(attempt);
-    return series.isEmpty()
-        || series.stream().anyMatch(each -> each.getBudget(effect, attempt).canCover(interval));
+    for (Series each : series) {
+      if (each.getBudget(effect, attempt).canCover(interval)) {
+        return true;
+      }
+    }
+    return series.isEmpty();
   }
 
   void chargeAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
@@ -46,7 +56,7 @@ final class DetectionBudgets {
   }
 
   private List<Series> listSeries(FaultEffect effect, Attempt attempt, boolean booking) {
-    PathKey key = new PathKey(effect, effect.scope.findEnds(attempt, booking));
+    PathKey key = new PathKey(effect, layout.findEnds(attempt, booking));
     List<Series> series = seriesByPath.get(key);
     if (series == null) {
       series =

@@ -11,7 +11,6 @@ import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,12 +29,13 @@ final class ExemptionRule {
   private final List<Integer> gateways;
   private final Deque<Fault> futureFaults = new ArrayDeque<>();
   private final List<FaultEffect> effects = new ArrayList<>();
-  private final DetectionBudgets budgets = new DetectionBudgets();
+  private final DetectionBudgets budgets;
   private final RecentMaximum answerNanos = new RecentMaximum();
 
   ExemptionRule(RunDescription run, List<Fault> faults, ClusterSamples samples) {
     this.run = run;
     layout = new ChainLayout(samples);
+    budgets = new DetectionBudgets(layout);
     gateways = samples.getNodes(RunDescription.Tier.GATEWAY);
     faults.stream()
         .filter(fault -> FaultEffect.addsLatency(fault.type()))
@@ -167,8 +167,7 @@ final class ExemptionRule {
   /** A small fault that coincides with the cause of a failure spends none of its link's budget. */
   private static boolean contributesToFailure(
       FaultEffect effect, int[] messageCounts, Attempt attempt) {
-    long addedNanos =
-        effect.getAddedNanos(attempt, Arrays.stream(messageCounts).max().orElseThrow());
+    long addedNanos = effect.getAddedNanos(attempt, findMaximum(messageCounts));
     return addedNanos >= MIN_CONTRIBUTION_SHARE * (attempt.getRoundTripNanos() - BOUND_NANOS);
   }
 
@@ -178,28 +177,38 @@ final class ExemptionRule {
   }
 
   private static boolean isOnAnyPath(int[] messageCounts) {
-    return Arrays.stream(messageCounts).anyMatch(count -> count > 0);
+    return findMaximum(messageCounts) > 0;
+  }
+
+  private static int findMaximum(int[] messageCounts) {
+    int maximum = 0;
+    for (int count : messageCounts) {
+      maximum = Math.max(maximum, count);
+    }
+    return maximum;
   }
 
   /** Returns whether every quorum has a fault that adds half of {@code addedNanos} or more. */
   private boolean lacksQuorum(int leader, Attempt attempt, long addedNanos) {
     List<Integer> replicas = layout.getReplicas(attempt);
-    long impairedCount =
-        replicas.stream()
-            .filter(
-                replica ->
-                    hasEffect(
-                        attempt,
-                        effect ->
-                            effect.scope.impairsReplication(leader, replica)
-                                && 2 * effect.getAddedNanos(attempt, 1) >= addedNanos))
-            .count();
+    int impairedCount = 0;
+    for (int replica : replicas) {
+      Predicate<FaultEffect> impairs =
+          effect ->
+              effect.scope.impairsReplication(leader, replica)
+                  && 2 * effect.getAddedNanos(attempt, 1) >= addedNanos;
+      impairedCount += hasEffect(attempt, impairs) ? 1 : 0;
+    }
     return impairedCount > replicas.size() / 2;
   }
 
   private boolean hasEffect(Attempt attempt, Predicate<FaultEffect> condition) {
-    return effects.stream()
-        .anyMatch(effect -> effect.getOverlapNanos(attempt) > 0 && condition.test(effect));
+    for (FaultEffect effect : effects) {
+      if (effect.getOverlapNanos(attempt) > 0 && condition.test(effect)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isUndetectable(FaultEffect effect, Attempt attempt, boolean booking) {
@@ -222,16 +231,17 @@ final class ExemptionRule {
    * attempt.
    */
   private boolean isMasked(Fault fault, Attempt attempt) {
-    return !fault.nodes().isEmpty()
-        && fault.nodes().stream()
-            .allMatch(
-                node ->
-                    hasEffect(
-                        attempt,
-                        earlier ->
-                            earlier.isDetected(attempt)
-                                && earlier.fault.overlaps(attempt.endNanos(), attempt.endNanos())
-                                && removesNode(earlier.fault, node)));
+    for (int node : fault.nodes()) {
+      Predicate<FaultEffect> masks =
+          earlier ->
+              earlier.isDetected(attempt)
+                  && earlier.fault.overlaps(attempt.endNanos(), attempt.endNanos())
+                  && removesNode(earlier.fault, node);
+      if (!hasEffect(attempt, masks)) {
+        return false;
+      }
+    }
+    return !fault.nodes().isEmpty();
   }
 
   /** Riders still reach a gateway that is cut off from the other nodes. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** How much time one fault can add to an attempt on its path, and until when it is undetectable. */
 final class FaultEffect {
@@ -59,6 +60,10 @@ final class FaultEffect {
 
   /** When the chain had to have detected the fault. */
   private long detectionNanos;
+
+  // The latest result of findSlowedNanos, which each path of an attempt needs.
+  private @Nullable Attempt slowedAttempt;
+  private long slowedNanos;
 
   /**
    * Creates the effect of {@code fault}.
@@ -208,7 +213,10 @@ final class FaultEffect {
 
   /** Returns the most time that the fault can have added through {@code messageCount} messages. */
   long getAddedNanos(Attempt attempt, int messageCount) {
-    long exposedNanos = messageCount == 0 ? 0 : Math.max(0, getOverlapNanos(attempt));
+    long exposedNanos = getOverlapNanos(attempt);
+    if (messageCount == 0 || exposedNanos <= 0) {
+      return 0;
+    }
     return switch (fault.type()) {
       case KILL, RESTART, PAUSE, PARTITION, COMMAND, EXTERNAL -> exposedNanos;
       case DELAY -> Math.min(exposedNanos, messageCount * fault.latencyNanos());
@@ -222,7 +230,16 @@ final class FaultEffect {
   }
 
   /** Returns the time that a slowdown multiplies: a wait in a queue, or else only a service. */
+  @SuppressWarnings("ReferenceEquality") // An equal attempt only computes the same again.
   private long findSlowedNanos(Attempt attempt) {
+    if (attempt != slowedAttempt) {
+      slowedAttempt = attempt;
+      slowedNanos = computeSlowedNanos(attempt);
+    }
+    return slowedNanos;
+  }
+
+  private long computeSlowedNanos(Attempt attempt) {
     long startNanos = Math.max(attempt.sendNanos(), fault.startNanos());
     Interval exposed = new Interval(startNanos, startNanos + Math.max(0, getOverlapNanos(attempt)));
     return layout.mayHaveQueue(fault.nodes(), exposed)

@@ -2,6 +2,7 @@ package dev.marisol.checker.exemption;
 
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.exemption.ChainLayout.Ends;
 import dev.marisol.checker.history.Attempt;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,16 +21,19 @@ final class FaultScope {
   /** The two ends of a call on an attempt's path. */
   record Link(int caller, int callee) {}
 
-  /** The nodes of an attempt, other than the booking node, which is unknown. */
-  record Ends(int gateway, List<Integer> caches, List<Integer> replicas, List<Integer> leaders) {}
+  /** A leader with the most affected messages of its links to a follower. */
+  private record ImpairedLeader(int node, int messageCount) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Messages(int[] callCounts, List<ImpairedLeader> impairedLeaders) {}
 
   /** The caller of a gateway. */
   private static final int RIDER = -1;
 
   /** Bounds the memory of each map of results. */
-  private static final int MAX_RESULT_COUNT = 1000;
+  private static final int MAX_RESULT_COUNT = 4000;
 
-  private final Map<Ends, int[]> callCountsByEnds = new HashMap<>();
+  private final Map<Ends, Messages> messagesByEnds = new HashMap<>();
   private final Map<Ends, List<Link>> linksByEnds = new HashMap<>();
   private final Fault fault;
   private final ChainLayout layout;
@@ -57,46 +61,66 @@ final class FaultScope {
    * to its cache node and its shard's leader, and on to the followers.
    *
    * @param lacksQuorum whether all faults together leave a leader too few unimpaired followers
-   * @return the count for each booking node, by its index within the tier
+   * @return the count for each booking node, by its index within the tier; must not be changed
    */
   int[] countPathMessages(Attempt attempt, boolean booking, IntPredicate lacksQuorum) {
-    Ends ends = findEnds(attempt, booking);
+    Messages messages =
+        getResult(messagesByEnds, layout.findEnds(attempt, booking), this::countAllMessages);
     int replicationCount = 0;
-    for (int leader : ends.leaders()) {
-      for (int follower : ends.replicas()) {
-        int count = countReplicationMessages(leader, follower);
-        if (count > replicationCount && lacksQuorum.test(leader)) {
-          replicationCount = count;
-        }
+    for (ImpairedLeader leader : messages.impairedLeaders()) {
+      if (leader.messageCount() > replicationCount && lacksQuorum.test(leader.node())) {
+        replicationCount = leader.messageCount();
       }
     }
-    int[] counts = getResult(callCountsByEnds, ends, this::countCallMessages).clone();
+    if (replicationCount == 0) {
+      return messages.callCounts();
+    }
+    int[] counts = messages.callCounts().clone();
     for (int index = 0; index < counts.length; index++) {
       counts[index] += replicationCount;
     }
     return counts;
   }
 
+  private Messages countAllMessages(Ends ends) {
+    List<ImpairedLeader> impairedLeaders = new ArrayList<>();
+    for (int leader : ends.leaders) {
+      int maxCount = 0;
+      for (int follower : ends.replicas) {
+        maxCount = Math.max(maxCount, countReplicationMessages(leader, follower));
+      }
+      if (maxCount > 0) {
+        impairedLeaders.add(new ImpairedLeader(leader, maxCount));
+      }
+    }
+    return new Messages(countCallMessages(ends), impairedLeaders);
+  }
+
   private int[] countCallMessages(Ends ends) {
     List<Integer> bookingNodes = layout.getBookingNodes();
     int[] counts = new int[layout.countPaths()];
-    Arrays.fill(counts, affectsLink(new Link(RIDER, ends.gateway())) ? 1 : 0);
+    Arrays.fill(counts, affectsLink(new Link(RIDER, ends.gateway)) ? 1 : 0);
     for (int index = 0; index < bookingNodes.size(); index++) {
       int node = bookingNodes.get(index);
       counts[index] +=
-          countMessages(ends.gateway(), node)
-              + countMaxMessages(node, ends.caches())
-              + countMaxMessages(node, ends.leaders());
+          countMessages(ends.gateway, node)
+              + countMaxMessages(node, ends.caches)
+              + countMaxMessages(node, ends.leaders);
     }
     return counts;
   }
 
   private static <T> T getResult(
       Map<Ends, T> resultsByEnds, Ends ends, Function<Ends, T> function) {
-    if (resultsByEnds.size() >= MAX_RESULT_COUNT) {
-      resultsByEnds.clear();
+    T result = resultsByEnds.get(ends);
+    if (result == null) {
+      if (resultsByEnds.size() >= MAX_RESULT_COUNT) {
+        resultsByEnds.clear();
+      }
+      result = function.apply(ends);
+      resultsByEnds.put(ends, result);
     }
-    return resultsByEnds.computeIfAbsent(ends, function);
+    return result;
   }
 
   /**
@@ -104,35 +128,27 @@ final class FaultScope {
    * leader.
    */
   List<Link> listAffectedLinks(Attempt attempt, boolean booking) {
-    return getResult(linksByEnds, findEnds(attempt, booking), this::findAffectedLinks);
+    return getResult(linksByEnds, layout.findEnds(attempt, booking), this::findAffectedLinks);
   }
 
   private List<Link> findAffectedLinks(Ends ends) {
-    int gateway = ends.gateway();
-    List<Integer> leaders = ends.leaders();
+    int gateway = ends.gateway;
+    List<Integer> leaders = ends.leaders;
     List<Link> links = new ArrayList<>(List.of(new Link(RIDER, gateway)));
     for (int node : layout.getBookingNodes()) {
       links.add(new Link(gateway, node));
-      ends.caches().forEach(cache -> links.add(new Link(node, cache)));
+      ends.caches.forEach(cache -> links.add(new Link(node, cache)));
       leaders.forEach(leader -> links.add(new Link(node, leader)));
     }
     links.removeIf(link -> !affectsLink(link));
     for (int leader : leaders) {
       if (layout.getBookingNodes().stream().anyMatch(node -> countMessages(node, leader) == 0)) {
-        ends.replicas().stream()
+        ends.replicas.stream()
             .filter(follower -> impairsReplication(leader, follower))
             .forEach(follower -> links.add(new Link(leader, follower)));
       }
     }
     return List.copyOf(links);
-  }
-
-  Ends findEnds(Attempt attempt, boolean booking) {
-    return new Ends(
-        layout.getGateway(attempt),
-        layout.getCacheNodes(attempt, booking),
-        layout.getReplicas(attempt),
-        layout.findLeaders(attempt));
   }
 
   boolean affectsLink(Link link) {

@@ -1,7 +1,10 @@
 package dev.marisol.checker.samples;
 
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.IntervalSet;
 import dev.marisol.checker.history.Nanos;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -67,16 +70,23 @@ public final class Series {
         .orElse(0);
   }
 
-  /** Returns whether a gauge was above 0 at some time in [fromNanos, toNanos]. */
-  public boolean isEverPositive(long fromNanos, long toNanos) {
-    for (int index = findLatestIndex(toNanos);
-        index >= times.getStartIndex() && times.get(index) > fromNanos;
-        index--) {
-      if (values.get(index) > 0) {
-        return true;
+  /** Returns the times at which {@link #getLevel} is above 0. */
+  public IntervalSet findPositiveTimes() {
+    List<Interval> intervals = new ArrayList<>();
+    for (int index = times.getStartIndex(); index < times.getEndIndex(); index++) {
+      if (values.get(index) <= 0) {
+        continue;
       }
+      long startNanos = times.get(index);
+      long nextNanos = index + 1 < times.getEndIndex() ? times.get(index + 1) : Long.MAX_VALUE;
+      long endNanos = Math.min(nextNanos - 1, startNanos + MAX_SAMPLE_GAP_NANOS);
+      int lastIndex = intervals.size() - 1;
+      if (lastIndex >= 0 && intervals.get(lastIndex).endNanos() == startNanos - 1) {
+        startNanos = intervals.remove(lastIndex).startNanos();
+      }
+      intervals.add(new Interval(startNanos, endNanos));
     }
-    return getLevel(fromNanos) > 0;
+    return new IntervalSet(intervals);
   }
 
   /** Returns a counter's increase, interpolated linearly between samples. */

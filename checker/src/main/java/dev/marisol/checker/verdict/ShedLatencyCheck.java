@@ -2,6 +2,7 @@ package dev.marisol.checker.verdict;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.IntervalSet;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.exemption.ShedExemptions;
 import dev.marisol.checker.exemption.ShedExemptions.Timeliness;

@@ -1,18 +1,17 @@
-package dev.marisol.checker.verdict;
+package dev.marisol.checker.events;
 
-import dev.marisol.checker.events.Interval;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
 /** A union of closed intervals, searched in logarithmic time. Immutable. */
-final class IntervalSet {
+public final class IntervalSet {
   private final long[] starts;
 
   /** For each start, the latest end of the intervals that start no later. */
   private final long[] latestEnds;
 
-  IntervalSet(List<Interval> intervals) {
+  public IntervalSet(List<Interval> intervals) {
     List<Interval> sorted =
         intervals.stream().sorted(Comparator.comparingLong(Interval::startNanos)).toList();
     starts = sorted.stream().mapToLong(Interval::startNanos).toArray();
@@ -22,7 +21,7 @@ final class IntervalSet {
     }
   }
 
-  boolean overlaps(long fromNanos, long toNanos) {
+  public boolean overlaps(long fromNanos, long toNanos) {
     int found = Arrays.binarySearch(starts, toNanos);
     int startedCount = -found - 1;
     return found >= 0 || (startedCount > 0 && latestEnds[startedCount - 1] >= fromNanos);
