@@ -28,9 +28,9 @@ public final class PollSchedules {
 
   /**
    * Every request crosses the riders' hop, so that gets most of a budget of 0.3 packets per
-   * request: at most 2 / 10, with the replies. See journal/request-latency-between-hosts.md.
+   * request: at most 2 / 11, with the replies. See journal/request-latency-between-hosts.md.
    */
-  private static final int GENERATOR_REQUESTS_PER_WRITE = 10;
+  private static final int GENERATOR_REQUESTS_PER_WRITE = 11;
 
   private static final int NODE_REQUESTS_PER_WRITE = 24;
 
@@ -61,6 +61,12 @@ public final class PollSchedules {
   /** Returns the schedule of a load generator. */
   public PollSchedule getGeneratorSchedule() {
     return createSchedule(GENERATOR_REQUESTS_PER_WRITE, 1, 0.53, 0.7, 0.9);
+  }
+
+  /** Returns the schedule of a generator that spins between its polls, which then cost little. */
+  public PollSchedule getBusyPollingGeneratorSchedule() {
+    return createSchedule(
+        GENERATOR_REQUESTS_PER_WRITE, 1, 0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875);
   }
 
   public PollSchedule getSchedule(Tier tier) {

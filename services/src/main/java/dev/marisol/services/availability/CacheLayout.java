@@ -36,15 +36,15 @@ public record CacheLayout(ChainSettings settings, CacheControls controls) {
 
   /**
    * Returns the size of one edge cache, or 0 without that control. Each event loop of a gateway has
-   * its own, and they share the gateway's budget.
+   * its own, and they share the gateway's budget. The gateway of a cell uses only that cell's
+   * fraction of the budget for distinct keys, which leaves the rest for its other loops' copies.
    */
   public int countEdgeEntries() {
     long keyCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     double share = mayEvict() ? EVICTING_EDGE_SHARE : EDGE_SHARE;
     return controls.hasEdgeCache()
         ? (int) (share * (double) keyCount)
-            / settings.gatewayStage().eventLoopCount()
-            / settings.topology().cells()
+            / Math.max(settings.gatewayStage().eventLoopCount(), settings.topology().cells())
         : 0;
   }
 

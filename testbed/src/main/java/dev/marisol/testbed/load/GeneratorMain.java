@@ -11,6 +11,7 @@ import dev.marisol.node.http.RoundRobinCaller;
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Scenario;
@@ -95,9 +96,13 @@ public final class GeneratorMain {
                 ? new BackgroundOutputStream(Files.newOutputStream(historyFile), "history")
                 : OutputStream.nullOutputStream());
     int loopCount = launch.partition().countLoops(scenario, launch.controls());
+    PollSchedules schedules = PollSchedules.readEnvironment();
+    PollSchedule schedule =
+        launch.isBusyPolling()
+            ? schedules.getBusyPollingGeneratorSchedule()
+            : schedules.getGeneratorSchedule();
     for (int index = 0; index < loopCount; index++) {
-      NettyEventLoop loop =
-          NettyEventLoop.start("riders", PollSchedules.readEnvironment().getGeneratorSchedule());
+      NettyEventLoop loop = NettyEventLoop.start("riders", schedule);
       if (launch.isBusyPolling()) {
         loop.execute(loop::enableBusyPolling);
       }

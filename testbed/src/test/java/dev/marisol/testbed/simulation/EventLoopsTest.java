@@ -76,6 +76,25 @@ class EventLoopsTest {
         .isLessThanOrEqualTo(getFigure(single, Figure.EDGE_CACHE_ENTRIES));
   }
 
+  @Test
+  void loopsOfACellKeepTheirEdgeCachesWithinTheUnusedBudget() throws Exception {
+    double[] entryCounts = new double[3];
+    for (int index = 0; index < entryCounts.length; index++) {
+      RunResult result =
+          simulate(
+              "on",
+              "topology.gateways=2",
+              "topology.booking_nodes=2",
+              "topology.cells=2",
+              "workload.rate=400",
+              "gateway.event_loops=" + (1 << index));
+      entryCounts[index] = getFigure(result, Figure.EDGE_CACHE_ENTRIES);
+    }
+
+    assertThat(entryCounts[1]).isEqualTo(2 * entryCounts[0]).isPositive();
+    assertThat(entryCounts[2]).isLessThanOrEqualTo(entryCounts[1]);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "workload.rate=45000, 1",
