@@ -17,7 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Executes runs side by side, and prints their progress in their order: a run's lines appear once
@@ -37,9 +40,23 @@ record ConcurrentRuns(ChainRunner runner, int jobCount) {
         : new ConcurrentRuns(new ProcessRunner(), 1);
   }
 
-  /** Returns the directory of each run. */
-  List<Path> executeRuns(List<PlannedRun> runs, Path directory, PrintWriter out)
+  /**
+   * Returns the directory of each run.
+   *
+   * @param idleListener gets the directory of each finished run once no run measures any more. The
+   *     cores are mostly idle during the last drain and read-back
+   */
+  List<Path> executeRuns(
+      List<PlannedRun> runs, Path directory, PrintWriter out, Consumer<Path> idleListener)
       throws IOException, InterruptedException {
+    List<Path> finishedDirectories = new CopyOnWriteArrayList<>();
+    AtomicInteger measuringCount = new AtomicInteger(runs.size());
+    Runnable onLoadEnded =
+        () -> {
+          if (measuringCount.decrementAndGet() == 0) {
+            finishedDirectories.forEach(idleListener);
+          }
+        };
     if (Math.min(jobCount, runs.size()) > 1) {
       out.printf("Running %d at a time.%n", Math.min(jobCount, runs.size()));
     }
@@ -52,7 +69,13 @@ record ConcurrentRuns(ChainRunner runner, int jobCount) {
         progress.printf("%n%s%n", run.getTitle());
         writers.add(writer);
         runDirectories.add(
-            jobs.submitJob(() -> run.execute(runner, directory, new ProgressPrinter(progress))));
+            jobs.submitJob(
+                () -> {
+                  Path path =
+                      run.execute(runner, directory, new ProgressPrinter(progress, onLoadEnded));
+                  finishedDirectories.add(path);
+                  return path;
+                }));
       }
       List<Path> paths = new ArrayList<>();
       for (int index = 0; index < runs.size(); index++) {

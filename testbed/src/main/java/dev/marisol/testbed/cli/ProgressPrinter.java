@@ -13,12 +13,23 @@ final class ProgressPrinter implements ProgressListener {
   private static final int ROW_INTERVAL_SECONDS = 5;
 
   private final PrintWriter out;
+  private final Runnable loadEndListener;
   private List<String> activeFaults = List.of();
   private long faultChangeSeconds = -ROW_INTERVAL_SECONDS;
   private boolean hasPrintedHeader;
 
   ProgressPrinter(PrintWriter out) {
+    this(out, () -> {});
+  }
+
+  ProgressPrinter(PrintWriter out, Runnable loadEndListener) {
     this.out = out;
+    this.loadEndListener = loadEndListener;
+  }
+
+  @Override
+  public void onLoadEnded() {
+    loadEndListener.run();
   }
 
   @Override

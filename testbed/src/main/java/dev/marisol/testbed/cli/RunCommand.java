@@ -3,6 +3,7 @@ package dev.marisol.testbed.cli;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.report.ConcurrentChecks;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.JobPool;
@@ -88,7 +89,8 @@ final class RunCommand implements Callable<Integer> {
         simulated ? CpuCostsSetting.readCosts(spec.commandLine()) : CpuCosts.SHIPPED;
     Scenario scenario = Variant.resolveWithVariants(document);
     try (LockedDirectory directory =
-        LockedDirectory.acquire(output.createDirectory(scenario.name()))) {
+            LockedDirectory.acquire(output.createDirectory(scenario.name()));
+        ConcurrentChecks checks = new ConcurrentChecks()) {
       Path path = directory.getPath();
       if (hostOptions != null) {
         printSetup(scenario, path, out);
@@ -103,13 +105,13 @@ final class RunCommand implements Callable<Integer> {
           runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());
       OutputDirectory.writeScenario(path, scenario);
       printSetup(scenario, path, out);
-      List<Path> runDirectories = executeRuns(runs, cpuCosts, path, out);
+      List<Path> runDirectories = executeRuns(runs, cpuCosts, checks, path, out);
       out.println();
 
       int status =
           simulated
               ? ResultCommands.publishRuns(runDirectories, path, out)
-              : ResultCommands.publishRunsConcurrently(runDirectories, path, out);
+              : checks.publishRuns(runDirectories, path, out);
       printUnusedExpectations(runs, out);
       return status;
     }
@@ -167,7 +169,11 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private List<Path> executeRuns(
-      List<PlannedRun> runs, CpuCosts cpuCosts, Path directory, PrintWriter out)
+      List<PlannedRun> runs,
+      CpuCosts cpuCosts,
+      ConcurrentChecks checks,
+      Path directory,
+      PrintWriter out)
       throws IOException, InterruptedException {
     if (runs.stream().allMatch(run -> run.scenario().service() != null)) {
       return new RunSeries(new ProcessRunner(), directory, out, spec.commandLine().getErr())
@@ -175,12 +181,13 @@ final class RunCommand implements Callable<Integer> {
     }
     if (!simulated) {
       return ConcurrentRuns.forProcesses(runs, jobsOption.getJobCount())
-          .executeRuns(runs, directory, out);
+          .executeRuns(runs, directory, out, checks::startCheck);
     }
     ChainRunner runner = new CpuMarginRunner(cpuCosts, /* testsExpectedFailure= */ true);
     return runs.get(0).notes().variant() != null
         ? simulateVariants(runner, runs, directory, out)
-        : new ConcurrentRuns(runner, jobsOption.getJobCount()).executeRuns(runs, directory, out);
+        : new ConcurrentRuns(runner, jobsOption.getJobCount())
+            .executeRuns(runs, directory, out, finished -> {});
   }
 
   private List<Path> simulateVariants(

@@ -110,6 +110,7 @@ final class MeasuredPeriod {
                           .plus(RunSequence.getStepTimeout(scenario)),
                       "the measured period",
                       finishLoad(endNanos))
+                  .thenRun(listener::onLoadEnded)
                   .thenApply(finished -> endNanos);
             });
   }

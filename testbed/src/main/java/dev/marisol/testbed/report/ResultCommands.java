@@ -7,7 +7,6 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.run.ExitStatus;
-import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +34,6 @@ public final class ResultCommands {
   public static int publishRuns(List<Path> runDirectories, Path outputDirectory, PrintWriter out)
       throws IOException {
     return reportRuns(checkFinishedRuns(runDirectories), ExitStatus.EXPECTED, outputDirectory, out);
-  }
-
-  /**
-   * Like {@link #publishRuns}, but checks two runs at a time, each in up to a third of the heap.
-   */
-  public static int publishRunsConcurrently(
-      List<Path> runDirectories, Path outputDirectory, PrintWriter out)
-      throws IOException, InterruptedException {
-    try (JobPool jobs = new JobPool(2)) {
-      List<CompletableFuture<LabelledRun>> runs =
-          RunFinder.findRuns(runDirectories).stream()
-              .map(found -> jobs.submitJob(() -> checkFinishedRun(found)))
-              .toList();
-      return reportRuns(
-          jobs.awaitResult(JobPool.collectAll(runs)), ExitStatus.EXPECTED, outputDirectory, out);
-    }
   }
 
   /**
@@ -127,15 +109,16 @@ public final class ResultCommands {
   private static List<LabelledRun> checkFinishedRuns(List<Path> runDirectories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(runDirectories)) {
-      runs.add(checkFinishedRun(found));
+      runs.add(
+          new LabelledRun(found.label(), checkFinishedRun(found.directories()), found.notes()));
     }
     return runs;
   }
 
-  private static LabelledRun checkFinishedRun(RunFinder.FoundRun found) throws IOException {
-    LabelledRun run = checkRun(found);
-    TimelineFile.writeFile(found.directories().get(0).resolve("timeline.csv"), run.result());
-    return run;
+  static RunResult checkFinishedRun(List<Path> directories) throws IOException {
+    RunResult result = checkRun(directories);
+    TimelineFile.writeFile(directories.get(0).resolve("timeline.csv"), result);
+    return result;
   }
 
   /**
@@ -176,7 +159,7 @@ public final class ResultCommands {
   private static List<LabelledRun> checkRuns(List<Path> directories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(directories)) {
-      runs.add(checkRun(found));
+      runs.add(new LabelledRun(found.label(), checkRun(found.directories()), found.notes()));
     }
     return runs;
   }
@@ -196,10 +179,10 @@ public final class ResultCommands {
     }
   }
 
-  private static LabelledRun checkRun(RunFinder.FoundRun found) throws IOException {
-    RunResult result = RunChecker.checkRun(found.directories());
+  private static RunResult checkRun(List<Path> directories) throws IOException {
+    RunResult result = RunChecker.checkRun(directories);
     if (result.verdict() != Verdict.INVALID && result.service().verifyExitStatus() == null) {
-      for (Path directory : found.directories()) {
+      for (Path directory : directories) {
         // A log of 0.3.0 has no checksum that would show a missing line.
         if (Files.exists(directory.resolve(ServiceMonitor.MERGED_ID_FILE_NAME))) {
           throw new HistoryFormatException(
@@ -208,10 +191,10 @@ public final class ResultCommands {
         }
       }
     }
-    return new LabelledRun(found.label(), result, found.notes());
+    return result;
   }
 
-  private static int reportRuns(
+  static int reportRuns(
       List<LabelledRun> runs, int commandStatus, @Nullable Path outputDirectory, PrintWriter out)
       throws IOException {
     int exitStatus = ExitStatus.combine(commandStatus, Assertion.getExitStatus(runs));

@@ -8,6 +8,9 @@ public interface ProgressListener {
   /** Reports a step outside the measured period, such as {@code starting 43 nodes}. */
   default void onPhase(String description) {}
 
+  /** Reports that the load has ended, so that nothing of this run is measured any more. */
+  default void onLoadEnded() {}
+
   /** Reports the figures of the measured period, once per second of the run's clock. */
   default void onProgress(RunProgress progress) {}
 
