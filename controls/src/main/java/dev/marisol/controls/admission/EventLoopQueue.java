@@ -88,7 +88,16 @@ public final class EventLoopQueue {
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
-  private final StandingQueueTracker standing = new StandingQueueTracker();
+
+  /** Counts all time with a queue, and lowers the limits of retries and of best-effort work. */
+  private final StandingQueueTracker retryTracker = new StandingQueueTracker();
+
+  /**
+   * Counts only the time with a queue that no retry may join. A queue that retries fill therefore
+   * leaves first attempts their whole limit for a burst.
+   */
+  private final StandingQueueTracker firstAttemptTracker = new StandingQueueTracker();
+
   private boolean isDraining;
   private boolean isCatchingUp;
   private int maxOtherLength = MAX_LENGTH;
@@ -210,7 +219,8 @@ public final class EventLoopQueue {
     isDraining = true;
     isCatchingUp = true;
     long nowNanos = loop.readClock();
-    standing.recordUnqueuedTime(nowNanos - lastSliceEndNanos);
+    retryTracker.recordTime(nowNanos - lastSliceEndNanos, /* isStanding= */ false);
+    firstAttemptTracker.recordTime(nowNanos - lastSliceEndNanos, /* isStanding= */ false);
     lastSliceEndNanos = nowNanos;
     loop.executeAfterPoll(iterationTask);
   }
@@ -230,7 +240,9 @@ public final class EventLoopQueue {
             : Math.max(0, maxOtherWaitNanos - context.deadline().getElapsedNanos());
     double maxWaitNanos =
         limit.getMaxWaitNanos(context.priority(), context.deadline(), 0, usefulNanos);
-    double factor = context.priority().isCritical() ? 1 : standing.getLimitFactor();
+    StandingQueueTracker tracker =
+        context.isRetry() || context.priority().isBestEffort() ? retryTracker : firstAttemptTracker;
+    double factor = context.priority().isCritical() ? 1 : tracker.getLimitFactor();
     return (long) (factor * Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context)));
   }
 
@@ -273,7 +285,6 @@ public final class EventLoopQueue {
     long nowNanos = loop.readClock();
     long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
     lastSliceEndNanos = nowNanos;
-    standing.recordQueuedTime(elapsedNanos);
     // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
     // backlog does not.
     double sampleNanos =
@@ -299,8 +310,10 @@ public final class EventLoopQueue {
     maxSlotCount = isPaced() ? countPacedSlots() : Long.MAX_VALUE;
     sliceBacklogNanos = getBacklogNanos() + unreadNanos;
     sliceLength = otherTasks.size();
-    slotCount = countSlots(RequestContext.DEFAULT);
+    retryTracker.recordTime(elapsedNanos, /* isStanding= */ true);
     retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
+    firstAttemptTracker.recordTime(elapsedNanos, /* isStanding= */ retrySlotCount <= 0);
+    slotCount = countSlots(RequestContext.DEFAULT);
   }
 
   private long countPacedSlots() {

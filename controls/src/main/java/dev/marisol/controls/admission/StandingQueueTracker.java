@@ -27,15 +27,10 @@ final class StandingQueueTracker {
 
   private long standingNanos;
 
-  /** Records {@code durationNanos} during which requests were waiting. */
-  void recordQueuedTime(long durationNanos) {
-    standingNanos = Math.min(DECAY_NANOS, standingNanos + durationNanos);
-  }
-
-  /** Records {@code durationNanos} during which the loop needed no queue. */
-  void recordUnqueuedTime(long durationNanos) {
-    standingNanos =
-        Math.max(0, standingNanos - RECOVERY_RATIO * Math.min(DECAY_NANOS, durationNanos));
+  /** Records {@code durationNanos}, during which a queue stood if {@code isStanding}. */
+  void recordTime(long durationNanos, boolean isStanding) {
+    long changeNanos = Math.min(DECAY_NANOS, durationNanos) * (isStanding ? 1 : -RECOVERY_RATIO);
+    standingNanos = Math.max(0, Math.min(DECAY_NANOS, standingNanos + changeNanos));
   }
 
   double getLimitFactor() {

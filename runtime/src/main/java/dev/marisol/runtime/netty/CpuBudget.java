@@ -52,6 +52,9 @@ final class CpuBudget {
   /** Shorter sleeps are like those of any loop that polls in batches. */
   private static final long MIN_THROTTLED_SLEEP_NANOS = MILLISECONDS.toNanos(5);
 
+  /** Two periods of a control group. An overloaded loop under a quota stalls in each period. */
+  private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(200);
+
   private final CpuClock cpuClock;
   private final PacingTrial trial = new PacingTrial();
 
@@ -196,10 +199,12 @@ final class CpuBudget {
 
   /**
    * Returns the share in cores, which is 1 without a limit. An unconfirmed share may be far less
-   * than the loop can get, so it only paces the loop, and no request is refused for it.
+   * than the loop can get, so it only paces the loop, and no request is refused for it. The same
+   * holds for a share without a recent stall, since its shortage may have ended; see
+   * journal/learned-share-outlived-shortage.md.
    */
   double getCores() {
-    return isConfirmed ? cores : quotaCores;
+    return isConfirmed && updatedNanos - stallEndNanos < CONFIRMATION_NANOS ? cores : quotaCores;
   }
 
   /** Returns whether the loop has lately stalled repeatedly, or slept to avoid that. */

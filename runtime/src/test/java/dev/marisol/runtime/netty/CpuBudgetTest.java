@@ -140,6 +140,17 @@ class CpuBudgetTest {
   }
 
   @Test
+  void stopsReportingALearnedShareSoonAfterItsLastStall() {
+    pacer.setPacing(true, 0);
+    runWithPauses(5, 100, 10);
+    assertThat(pacer.getCpuShare()).isLessThan(1);
+
+    runIterations(MILLISECONDS.toNanos(250));
+
+    assertThat(pacer.getCpuShare()).isOne();
+  }
+
+  @Test
   void garbageCollectionsAreNoStalls() {
     pacer.setPacing(true, 0);
     for (int index = 0; index < 10; index++) {
@@ -193,8 +204,14 @@ class CpuBudgetTest {
   void waitingWorkGetsTheDeclaredQuotaAlthoughLessWasLearned() {
     kernel.setLimit(0.07, 0);
     pacer.setPacing(true, 0.1);
-    runIterations(SECONDS.toNanos(2));
-    assertThat(pacer.getCpuShare()).isLessThan(0.08);
+    // The learned share is reported only just after a stall.
+    double minShare = 1;
+    while (nowNanos < SECONDS.toNanos(2)) {
+      runIterations(MILLISECONDS.toNanos(50));
+      minShare = Math.min(minShare, pacer.getCpuShare());
+    }
+    assertThat(minShare).isLessThan(0.08);
+    assertThat(pacer.isThrottled()).isTrue();
     long startNanos = nowNanos;
     for (int count = 0; count < 50; count++) {
       cpuNanos += MILLISECONDS.toNanos(1);

@@ -202,6 +202,23 @@ class CpuShortageTest {
         .allSatisfy(second -> assertThat(second.get(Figure.SHED_RATE)).isZero());
   }
 
+  /** See journal/learned-share-outlived-shortage.md. */
+  @Test
+  void gatewayStopsRefusingOnceItsShortageHasEnded() throws Exception {
+    RunResult result =
+        simulateChain(
+            1,
+            """
+            topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+            workload: {rate: 20000, booking_share: 0.002}
+            faults: [{at: 3s, type: cpu_limit, target: gateway, cpu: 0.05, duration: 1s}]
+            """);
+
+    assertThat(result.timeline().get(3).get(Figure.SHED_RATE)).isPositive();
+    assertThat(result.timeline().subList(5, 10))
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isOne());
+  }
+
   private RunResult simulateChain(int seed, String keys) throws Exception {
     String yaml =
         """

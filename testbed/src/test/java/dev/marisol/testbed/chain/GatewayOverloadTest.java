@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
+import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
@@ -87,7 +88,8 @@ class GatewayOverloadTest {
         inventory: {trains: 50, days: 20}
         gateway: {event_loops: 1}
         """;
-    return CheckedSimulation.runAndCheck(yaml + keys, "on", SimulationHooks.NONE, outputDirectory)
+    return CheckedSimulation.runAndCheck(
+            yaml + keys, "on", SimulationHooks.chargeCosts(CpuCosts.SHIPPED), outputDirectory)
         .timeline();
   }
 }
