@@ -37,12 +37,6 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double DENSE_RATE_PER_GENERATOR = 100_000;
 
-  /**
-   * On a load host a generator has a core to itself. More generators would each hold their requests
-   * for longer, to fill a packet.
-   */
-  private static final double RATE_PER_LOAD_HOST_GENERATOR = 60_000;
-
   /** During a fault each HTTP/1.1 attempt has its own connection, and so a file descriptor. */
   private static final double HTTP1_ATTEMPT_RATE_PER_GENERATOR = 16_000;
 
@@ -100,14 +94,12 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
         hostCount == 1
             && controls.equals(ControlSet.ON)
             && scenario.listRiders().stream().allMatch(Scenario.Rider::cooperative);
-    int minCount = Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT);
-    if (loadHostCount > 0) {
-      double count = Math.max(minCount, peakRate / RATE_PER_LOAD_HOST_GENERATOR);
-      return loadHostCount * (int) Math.ceil(count / loadHostCount);
-    }
-    return Math.max(
-        minCount,
-        (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
+    int count =
+        Math.max(
+            Math.min(lightCount, MAX_LIGHT_GENERATOR_COUNT),
+            (int) Math.ceil(peakRate / (isDense ? DENSE_RATE_PER_GENERATOR : RATE_PER_GENERATOR)));
+    // Each load host gets the same count.
+    return loadHostCount == 0 ? count : count + Math.floorMod(-count, loadHostCount);
   }
 
   /**

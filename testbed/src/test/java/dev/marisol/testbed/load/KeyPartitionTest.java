@@ -32,7 +32,7 @@ class KeyPartitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"45000, 12, 12", "90000, 2, 4", "1650000, 6, 30", "1650000, 12, 36"})
+  @CsvSource({"45000, 12, 12", "90000, 2, 4", "1650000, 6, 36", "1650000, 12, 36"})
   void startsTheSameGeneratorCountOnEachLoadHost(int rate, int loadHostCount, int expectedCount) {
     Scenario scenario = ScenarioDocument.parse("workload: {rate: " + rate + "}", "test").resolve();
     assertThat(
