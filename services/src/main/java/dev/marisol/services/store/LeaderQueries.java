@@ -54,6 +54,7 @@ final class LeaderQueries {
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
   private final OpenBookings openBookings = new OpenBookings();
+  private final RecentBookings recentBookings = new RecentBookings();
 
   /** The reply to all remaining work once the period has ended. */
   private @Nullable NotLeader redirect;
@@ -113,7 +114,12 @@ final class LeaderQueries {
             () -> queryLoop.execute(() -> executeQuery(request, context, responder)))) {
       return;
     }
-    executeQuery(request, context, responder);
+    executeQuery(
+        request,
+        request instanceof BookSeat booking
+            ? recentBookings.recordArrival(booking, context)
+            : context,
+        responder);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SlowSimulation
 class ZoneLossTest {
@@ -59,6 +60,38 @@ class ZoneLossTest {
             """);
 
     assertThat(result.loss().lostRequests()).isLessThan(45);
+  }
+
+  /**
+   * Reads fill the shard's queue beyond the limit of hedges, and a third of bookings are hedges.
+   */
+  @Test
+  void hedgedBookingThatIsNewToItsShardPrecedesReads() throws Exception {
+    RunResult result =
+        simulate(
+            """
+            workload: {booking_share: 0.03}
+            faults:
+              - {at: 2s, type: pause, target: %s, duration: 4s}
+              - {at: 2s, type: slowdown, target: store, factor: 8, duration: 4s}
+            """);
+
+    assertThat(result.loss().lostRequests()).isPositive();
+    assertThat(result.loss().lostBookings()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void uncooperativeRidersLeaveAGatewayThatIsCutOff() throws Exception {
+    RunResult result =
+        simulate(
+            """
+            rider: {cooperative: false}
+            faults: [{at: 2s, type: partition, target: %s, duration: 8s}]
+            """);
+
+    // The gateways of the zone get 1,200 requests in the 2 s for which their caches stay fresh.
+    assertThat(result.loss().lostRequests()).isLessThan(1200);
   }
 
   /** {@code keys} has a placeholder for the nodes of one zone. */
