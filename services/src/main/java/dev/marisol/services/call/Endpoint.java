@@ -66,6 +66,9 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
     client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
   }
 
+  /** Fails the pending calls as timed out. Without a failure detector they keep waiting. */
+  void abandonPendingCalls() {}
+
   /** Connects now, and keeps {@link #getHealth} current while there are no calls. */
   public void keepAlive() {
     client.connectIfIdle();

@@ -131,7 +131,8 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     }
   }
 
-  private void abandonPendingCalls() {
+  @Override
+  void abandonPendingCalls() {
     client
         .getPendingCalls()
         .failMatching(handler -> !(handler instanceof Probe), CallFailure.TIMEOUT);

@@ -82,7 +82,10 @@ public final class ShardClient implements Destination {
   private long searchEndNanos;
   private boolean isSearching;
   private @Nullable Timer searchTimer;
-  private boolean hasComplained;
+
+  /** Whether a reply to the current search showed a leader that may soon be replaced. */
+  private boolean isLeaderInDoubt;
+
   private @Nullable Timer keepAliveTimer;
 
   /** True while the client is not kept alive and has never searched. */
@@ -172,7 +175,7 @@ public final class ShardClient implements Destination {
     }
     long nowNanos = loop.nanoTime();
     return (isUnused || nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos)
-            && !isInMinority()
+            && !(leaderReplica == StoreMessage.NO_LEADER && reachesOnlyMinority())
         ? Health.SUSPECT
         : Health.DOWN;
   }
@@ -217,7 +220,7 @@ public final class ShardClient implements Destination {
       // A call for another cell's key waits while the connections open.
       discoveryEndNanos = loop.nanoTime() + CONNECT_NANOS;
     }
-    hasComplained = false;
+    isLeaderInDoubt = false;
     if (hasFailover
         && leaderReplica != StoreMessage.NO_LEADER
         && replicas[leaderReplica].getHealth() == Health.DOWN) {
@@ -242,7 +245,7 @@ public final class ShardClient implements Destination {
             intervalNanos,
             () -> {
               isSearching = false;
-              if (hasComplained || findLeader() == null) {
+              if (isLeaderInDoubt || findLeader() == null) {
                 searchLeader();
               }
             });
@@ -294,15 +297,12 @@ public final class ShardClient implements Destination {
   }
 
   /** Returns whether this node reaches some replicas, but too few for an election. */
-  private boolean isInMinority() {
+  private boolean reachesOnlyMinority() {
     int downCount = 0;
     for (Endpoint replica : replicas) {
       downCount += replica.getHealth() == Health.DOWN ? 1 : 0;
     }
-    return hasFailover
-        && leaderReplica == StoreMessage.NO_LEADER
-        && downCount > replicas.length / 2
-        && downCount < replicas.length;
+    return hasFailover && downCount > replicas.length / 2 && downCount < replicas.length;
   }
 
   private void searchIfLeaderless() {
@@ -369,18 +369,26 @@ public final class ShardClient implements Destination {
       if (hasFailover
           && status.leaderReplica() != StoreMessage.NO_LEADER
           && isMuchWorse(status.leaderReplica(), roundTripNanos)) {
-        hasComplained = true;
+        isLeaderInDoubt = true;
         replicas[replica].send(
             new LeaderComplaint(
                 status.term(), getExcessNanos(status.leaderReplica(), roundTripNanos)));
       }
+    } else if (status.readNanos() >= holdNanos && reachesOnlyMinority()) {
+      // The leader is cut off with this node. It cannot tell that from slow links, and would keep
+      // its calls until their refusals delayed those of new ones; see journal/zone-loss.md.
+      forgetLeader(replica, /* hasSteppedDown= */ false);
+      replicas[replica].abandonPendingCalls();
     } else if (status.term() >= leaderTerm) {
+      setLeader(replica, status.term());
       // A leader whose round is overdue may have lost its quorum, which must not renew the hold
       // time.
       if (status.readNanos() < KEEP_ALIVE_NANOS) {
         recordConfirmation(roundTripNanos);
+      } else if (hasFailover) {
+        searchLeader();
+        isLeaderInDoubt = true;
       }
-      setLeader(replica, status.term());
     }
   }
 
