@@ -27,6 +27,14 @@ public final class JvmCommand {
           .map(entry -> Path.of(entry).toAbsolutePath())
           .toList();
 
+  /**
+   * C2 inlines only small methods, and so compiles fewer copies of the request path. That halves
+   * its work. A gateway's loop would be a fifth slower, so it keeps the defaults. See
+   * journal/warm-up.md.
+   */
+  private static final List<String> REDUCED_INLINING_OPTIONS =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+
   /** Initialized on first use, so that one archive serves every run of this JVM. */
   private static final class Archive {
     static final CompletableFuture<List<String>> OPTIONS = ClassArchive.prepareOptions();
@@ -55,6 +63,9 @@ public final class JvmCommand {
         JvmProfile.selectProfile(
             settings, tier, requestRate, bookingShare, localNodeCount, isRescued);
     List<String> options = new ArrayList<>(profile.listOptions());
+    if (tier != Tier.GATEWAY) {
+      options.addAll(REDUCED_INLINING_OPTIONS);
+    }
     if (tier == Tier.STORE) {
       // A replica's bookings may take half of its heap, up to 2 GiB. Unused heap costs no memory.
       options.add("-Xmx4200m");
@@ -130,6 +141,7 @@ public final class JvmCommand {
   private static List<String> buildGeneratorCommand(
       Class<?> mainClass, JvmProfile profile, int loopCount, long journeyBytes) {
     List<String> options = new ArrayList<>(profile.listOptions());
+    options.addAll(REDUCED_INLINING_OPTIONS);
     // Page faults on the sending thread would put the generator behind its schedule.
     String heapSize = (640L * loopCount + (journeyBytes >> 20)) + "m";
     options.addAll(

@@ -97,12 +97,6 @@ enum JvmProfile {
               + " -XX:CompileCommand=CompileThresholdScaling,%1$s,1000000000.0")
           .formatted("java.lang.invoke.DirectMethodHandle::allocateInstance");
 
-  /**
-   * C2 inlines smaller methods than by default, and so compiles fewer copies of the request path.
-   * That halves its work. See journal/warm-up.md.
-   */
-  private static final String INLINING_OPTIONS = " -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000";
-
   private static final Pattern YOUNG_GENERATION_OPTION = Pattern.compile("-Xmn([0-9]+)m");
 
   private final String options;
@@ -153,8 +147,7 @@ enum JvmProfile {
   }
 
   List<String> listOptions() {
-    String compilerOptions =
-        usesOptimizingCompiler() ? INLINING_OPTIONS + LAMBDA_ALLOCATION_OPTIONS : "";
-    return List.of((options + compilerOptions).split(" "));
+    return List.of(
+        (usesOptimizingCompiler() ? options + LAMBDA_ALLOCATION_OPTIONS : options).split(" "));
   }
 }
