@@ -9,6 +9,7 @@ import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcServer;
+import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.PollBudget;
 import dev.marisol.services.availability.WarmState;
@@ -34,6 +35,7 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -270,10 +272,10 @@ public final class RunningNode implements RiderHandler {
     }
   }
 
-  /** See {@link CacheHolder#restoreLifetimes}. */
-  public void restoreLifetimes(long leadNanos) {
+  /** See {@link CacheHolder#updateTable}. */
+  public void updateTable(Consumer<AvailabilityTable> update) {
     if (service instanceof CacheHolder holder) {
-      holder.restoreLifetimes(leadNanos);
+      holder.updateTable(update);
     }
   }
 

@@ -34,6 +34,8 @@ public sealed interface NodeCommand {
 
     void restoreLifetimes(long leadNanos);
 
+    void expireEntries();
+
     void verifyFiles();
 
     void requireMarks(RequiredMarks marks);
@@ -87,6 +89,14 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.expireQueue();
+    }
+  }
+
+  /** Ends the TTL of the node's entries, and keeps them. */
+  record ExpireEntries() implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.expireEntries();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.marisol.node.http.Response;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.StoreService;
@@ -167,7 +168,12 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void restoreLifetimes(long leadNanos) {
-    runOnEachLoop(running -> running.restoreLifetimes(leadNanos));
+    runOnEachLoop(running -> running.updateTable(table -> table.restoreLifetimes(leadNanos)));
+  }
+
+  @Override
+  public void expireEntries() {
+    runOnEachLoop(running -> running.updateTable(AvailabilityTable::expireRows));
   }
 
   /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */

@@ -37,6 +37,7 @@ class NodeProtocolTest {
                 new RequiredMarks(new HighWaterMark(3, 4, -5), List.of(HighWaterMark.NONE)),
                 "marks/store-0-0.0"),
             new NodeCommand.RestoreLifetimes(5),
+            new NodeCommand.ExpireEntries(),
             new NodeCommand.PreloadCache(
                 new WarmState(
                     IntList.of(7),

@@ -9,6 +9,7 @@ import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import java.util.function.Consumer;
 
 /**
  * Serves an {@link AvailabilityTable} to other processes. A fill is dated by a token on this
@@ -58,8 +59,8 @@ public final class AvailabilityCache {
     }
   }
 
-  public void restoreLifetimes(long leadNanos) {
-    table.restoreLifetimes(leadNanos);
+  public void updateTable(Consumer<AvailabilityTable> update) {
+    update.accept(table);
   }
 
   /** Stores {@code fill}, unless its token is another process's or a more recent entry exists. */

@@ -167,7 +167,11 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
     }
   }
 
-  /** See {@link CacheHolder#restoreLifetimes}. */
+  /**
+   * Makes each row have, {@code leadNanos} from now, the TTL that it had at {@link #reset}. No
+   * request may have arrived since. Preloading a large chain takes seconds, in which a tenth of its
+   * entries would expire.
+   */
   public void restoreLifetimes(long leadNanos) {
     long elapsedNanos = clock.nanoTime() + leadNanos - resetNanos;
     resetNanos += elapsedNanos;
@@ -178,6 +182,12 @@ public final class AvailabilityTable implements CallbackCacheStore<Integer, Seat
               CacheRow row = rows.getRow(index);
               row.setExpiryNanos(row.getExpiryNanos() + elapsedNanos);
             });
+  }
+
+  /** Ends the TTL of every row now. */
+  public void expireRows() {
+    long nowNanos = clock.nanoTime();
+    rowIndexes.values().forEach((int index) -> rows.getRow(index).setExpiryNanos(nowNanos));
   }
 
   /** Removes the rows whose keys match {@code isRemoved}. */

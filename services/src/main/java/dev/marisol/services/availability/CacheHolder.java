@@ -1,5 +1,7 @@
 package dev.marisol.services.availability;
 
+import java.util.function.Consumer;
+
 /** A service that may cache availability. */
 public interface CacheHolder {
   /**
@@ -8,10 +10,6 @@ public interface CacheHolder {
    */
   void resetCaches(WarmState state);
 
-  /**
-   * Makes each entry have, {@code leadNanos} from now, the TTL that it had at {@link #resetCaches}.
-   * No request may have arrived since. Preloading a large chain takes seconds, in which a tenth of
-   * its entries would expire.
-   */
-  void restoreLifetimes(long leadNanos);
+  /** Passes the table that {@link #resetCaches} fills to {@code update}, if there is one. */
+  void updateTable(Consumer<AvailabilityTable> update);
 }

@@ -6,6 +6,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.WarmState;
@@ -22,6 +23,7 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
+import java.util.function.Consumer;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
 public final class BookingService implements Service, CacheHolder {
@@ -94,8 +96,8 @@ public final class BookingService implements Service, CacheHolder {
   }
 
   @Override
-  public void restoreLifetimes(long leadNanos) {
-    reader.getLocalCaches().restoreLifetimes(leadNanos);
+  public void updateTable(Consumer<AvailabilityTable> update) {
+    reader.getLocalCaches().updateTable(update);
   }
 
   @Override

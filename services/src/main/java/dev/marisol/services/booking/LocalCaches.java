@@ -33,6 +33,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** The tables inside a booking node, and its counts of reads. */
@@ -169,8 +170,8 @@ final class LocalCaches implements CacheHolder {
   }
 
   @Override
-  public void restoreLifetimes(long leadNanos) {
-    near.restoreLifetimes(leadNanos);
+  public void updateTable(Consumer<AvailabilityTable> update) {
+    update.accept(near);
   }
 
   /** A miss reports its node's entry count, but a node that is warm may give only hits. */

@@ -30,6 +30,7 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
+import java.util.function.Consumer;
 
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
 public final class CacheService implements Service, CacheHolder {
@@ -79,8 +80,8 @@ public final class CacheService implements Service, CacheHolder {
   }
 
   @Override
-  public void restoreLifetimes(long leadNanos) {
-    cache.restoreLifetimes(leadNanos);
+  public void updateTable(Consumer<AvailabilityTable> update) {
+    cache.updateTable(update);
   }
 
   @Override

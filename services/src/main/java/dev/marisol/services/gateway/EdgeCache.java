@@ -21,6 +21,7 @@ import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import java.util.function.Consumer;
 
 /**
  * The {@code edge-cache} control: answers reads of the most read keys in the gateway. An entry is a
@@ -117,8 +118,8 @@ final class EdgeCache implements RequestHandler, CacheHolder {
   }
 
   @Override
-  public void restoreLifetimes(long leadNanos) {
-    table.restoreLifetimes(leadNanos);
+  public void updateTable(Consumer<AvailabilityTable> update) {
+    update.accept(table);
   }
 
   private void forwardRead(ReadAvailability read, RequestContext context, Responder responder) {

@@ -10,6 +10,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.FeedPoller;
@@ -33,6 +34,7 @@ import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
 import dev.marisol.services.tier.StoredRequest;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
@@ -148,9 +150,9 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   @Override
-  public void restoreLifetimes(long leadNanos) {
+  public void updateTable(Consumer<AvailabilityTable> update) {
     if (edgeCache != null) {
-      edgeCache.restoreLifetimes(leadNanos);
+      edgeCache.updateTable(update);
     }
   }
 

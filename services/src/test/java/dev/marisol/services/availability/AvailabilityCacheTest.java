@@ -73,10 +73,20 @@ class AvailabilityCacheTest {
         new WarmState(IntList.of(KEY), LongList.of(2 * SECOND), IntList.of(), IntList.of()));
     world.runFor(3 * SECOND);
     applyPoll(0);
-    cache.restoreLifetimes(SECOND);
+    cache.updateTable(table -> table.restoreLifetimes(SECOND));
 
     assertThat(((SeatSnapshot) cache.get(KEY)).expiresAtNanos())
         .isEqualTo(environment.loop().nanoTime() + 3 * SECOND);
+  }
+
+  @Test
+  void keepsTheEntriesThatItIsToldToExpire() {
+    applyPoll(0);
+    cache.reset(new WarmState(IntList.of(KEY), LongList.of(SECOND), IntList.of(), IntList.of()));
+
+    cache.updateTable(AvailabilityTable::expireRows);
+
+    assertThat(((Miss) cache.get(KEY)).expired()).isNotNull();
   }
 
   @Test

@@ -379,6 +379,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   }
 
   @Override
+  public void expireEntries(int node, Runnable onExpired) {
+    sendCommand(node, new NodeCommand.ExpireEntries(), onExpired);
+  }
+
+  @Override
   public void restoreLifetimes(int node, long leadNanos, Runnable onRestored) {
     sendCommand(node, new NodeCommand.RestoreLifetimes(leadNanos), onRestored);
   }

@@ -69,6 +69,11 @@ public interface ClusterControl {
     onRestored.run();
   }
 
+  /** Ends the TTL of a node's entries, where a warm-up must compile the code for expired ones. */
+  default void expireEntries(int node, Runnable onExpired) {
+    onExpired.run();
+  }
+
   /** Copies a store replica's disk, as its {@link DiskImage#SAVED} image. */
   void saveDisk(int node, Runnable onSaved);
 

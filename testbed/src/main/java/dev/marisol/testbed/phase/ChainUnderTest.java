@@ -19,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -180,20 +179,15 @@ public final class ChainUnderTest implements SystemUnderTest {
     return nodes
         .commandNodes(listNodesWithOldDisk(), cluster::saveDisk)
         .thenCompose(done -> context.hosts().waitForHosts("preload"))
-        .thenCompose(done -> commandCachingNodes(cluster::preloadCache))
+        .thenCompose(done -> nodes.commandCachingNodes(cluster::preloadCache))
         .thenCompose(done -> context.hosts().waitForHosts("preloaded"))
         .thenCompose(
             done ->
-                commandCachingNodes(
+                nodes.commandCachingNodes(
                     (node, onDone) ->
                         cluster.restoreLifetimes(node, MeasuredPeriod.START_DELAY_NANOS, onDone)))
         .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
         .thenCompose(done -> context.hosts().waitForHosts("start"));
-  }
-
-  private CompletableFuture<Void> commandCachingNodes(BiConsumer<Integer, Runnable> command) {
-    return nodes.commandNodes(
-        IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)), command);
   }
 
   /**

@@ -1,12 +1,10 @@
 package dev.marisol.testbed.phase;
 
-import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.ClusterControl;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Brings a new live chain into the steady state in which a run starts. */
 public final class LiveWarmUp {
@@ -26,9 +24,6 @@ public final class LiveWarmUp {
     return new WarmUp(context, cluster, nodes, new QueueDrain(context, hasNode))
         .sendSteps(steps)
         .thenCompose(done -> nodes.setSlowdown(1))
-        .thenCompose(
-            done ->
-                nodes.commandNodes(
-                    IntStream.range(0, topology.getFirstIndex(Tier.STORE)), cluster::preloadCache));
+        .thenCompose(done -> nodes.commandCachingNodes(cluster::preloadCache));
   }
 }

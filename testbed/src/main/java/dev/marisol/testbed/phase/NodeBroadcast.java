@@ -41,6 +41,10 @@ record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isR
         commandTier(Tier.STORE, cluster::expireQueue));
   }
 
+  CompletableFuture<Void> commandCachingNodes(BiConsumer<Integer, Runnable> command) {
+    return commandNodes(IntStream.range(0, topology.getFirstIndex(Tier.STORE)), command);
+  }
+
   CompletableFuture<Void> commandTier(Tier tier, BiConsumer<Integer, Runnable> command) {
     return commandNodes(topology.listSlots(tier).stream().mapToInt(Integer::intValue), command);
   }

@@ -33,10 +33,21 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
       sequence =
           sequence
               .thenCompose(done -> nodes.setSlowdown(step.slowdownFactor()))
+              .thenCompose(done -> expireEntries(step))
               .thenCompose(done -> context.hosts().waitForHosts(key + "/start"))
               .thenCompose(done -> repeatStep(step, isLast, key, 0));
     }
     return sequence.thenCompose(done -> drain.waitUntilIdle("warm-up/drain"));
+  }
+
+  /**
+   * Most misses of a run find an expired entry, but a warm-up is shorter than a TTL. Only a step
+   * with a fast store and less than the full rate has room for the refills.
+   */
+  private CompletableFuture<Void> expireEntries(WarmUpStep step) {
+    return step.slowdownFactor() < 1 && step.load().rateFactor() < 1
+        ? nodes.commandCachingNodes(cluster::expireEntries)
+        : Futures.getCompleted();
   }
 
   private CompletableFuture<Void> repeatStep(

@@ -114,6 +114,12 @@ public final class FakeCluster implements ClusterControl, ReplicaControl {
   }
 
   @Override
+  public void expireEntries(int node, Runnable onExpired) {
+    operations.add("expire entries " + node);
+    confirmCommand(node, onExpired);
+  }
+
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     operations.add("flush " + node);
     confirmCommand(node, onFlushed);

@@ -52,6 +52,22 @@ class WarmUpTest {
     waitForWarmUp(warmUp);
   }
 
+  @Test
+  void entriesExpireOnlyBeforeAStepWithRoomForTheRefills() {
+    Duration duration = Duration.ofSeconds(1);
+
+    waitForWarmUp(
+        startWarmUp(
+            List.of(
+                new WarmUpStep(0.3, 0.02, duration),
+                new WarmUpStep(1, 0.02, duration),
+                new WarmUpStep(0.1, 1, duration)),
+            0));
+
+    assertThat(cluster.operations.stream().filter(name -> name.startsWith("expire entries")))
+        .containsExactly("expire entries 0", "expire entries 1", "expire entries 2");
+  }
+
   private void assertConditionsAt(long millis, NodeConditions expected) {
     long timeNanos = MILLISECONDS.toNanos(millis);
     loop.schedule(timeNanos - loop.nanoTime(), () -> {});
