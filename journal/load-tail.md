@@ -36,3 +36,5 @@ equally have ended a collapse. The tail now keeps the period's last rate.
 | `national-release` at a tenth of its rate, recovered | 96 s | 30 s |
 
 **Tests.** `LoadTailTest`, `RunSequenceTest.stopsTheLoadOnlyOnceTheMeasuredPeriodIsDecided`, and two cases of `PopulationTest`.
+
+The tail no longer waits for journeys of which the final period has a conclusive sample; see [The time after the measured period](after-the-measured-period.md).

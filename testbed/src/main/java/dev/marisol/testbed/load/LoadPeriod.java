@@ -118,15 +118,16 @@ final class LoadPeriod {
   }
 
   /**
-   * A sample must be of journeys that started after the trigger, whose sessions and carts it may
-   * have damaged. A limit on the lost journeys needs their exact number.
+   * The counts of journeys stay exact where that costs little, where a limit needs them, and for a
+   * user's service, whose sessions may fail in any way. A sample must be of journeys that started
+   * after the trigger.
    */
   private boolean acceptsJourneySample(Duration measuredDuration) {
-    Duration earliestStart =
-        measuredDuration
-            .minus(Scenario.FINAL_PERIOD)
-            .minus(scenario.workload().getMaxJourneyDuration());
-    return earliestStart.compareTo(scenario.getRecoveryWindowStart(scenario.getTriggerEnd())) >= 0
+    Duration journeyDuration = scenario.workload().getMaxJourneyDuration();
+    Duration earliestStart = measuredDuration.minus(Scenario.FINAL_PERIOD).minus(journeyDuration);
+    return scenario.service() == null
+        && journeyDuration.compareTo(Scenario.FINAL_PERIOD) > 0
+        && earliestStart.compareTo(scenario.getRecoveryWindowStart(scenario.getTriggerEnd())) >= 0
         && scenario.expectations().values().stream()
             .allMatch(expectation -> expectation.limits().maxLostJourneys() == null);
   }
