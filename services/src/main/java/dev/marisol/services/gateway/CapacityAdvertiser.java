@@ -177,6 +177,7 @@ final class CapacityAdvertiser {
                         .mapToDouble(share -> share)
                         .summaryStatistics(),
                     answerRate,
+                    survey.estimateRunningBookingNodes(),
                     survey.listPopularityReports());
       }
       advertisedCapacity = Math.round(Math.min(capacity, unsaturatedCapacity));

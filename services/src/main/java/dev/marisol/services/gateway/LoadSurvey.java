@@ -113,6 +113,14 @@ final class LoadSurvey {
     return delegatedSummaries.stream().reduce(ownSummary, LoadSurvey::mergeSummaries);
   }
 
+  /** Returns the chain's running booking nodes, from the share of the first cell's that replied. */
+  double estimateRunningBookingNodes() {
+    List<Integer> askedNodes = listNodes(Tier.BOOKING);
+    return (double) router.listServingNodes(Tier.BOOKING).size()
+        * (double) askedNodes.stream().filter(loadsByNode::containsKey).count()
+        / askedNodes.size();
+  }
+
   List<RefillBound.RatedReport> listPopularityReports() {
     return popularityByNode.entrySet().stream()
         .map(

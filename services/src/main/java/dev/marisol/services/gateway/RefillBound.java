@@ -41,19 +41,21 @@ record RefillBound(CacheLayout caches, KeyRouter router) {
    *
    * @param bookingShares over the shards, the share of all requests that are its bookings
    * @param answerRate of all gateways. What the booking nodes do not get of it, edge caches answer
-   * @param reports from a sample of the booking nodes
+   * @param bookingNodeCount those that are running. They also have the keys of the others
+   * @param reports from a sample of them
    */
   double limitCapacity(
       double capacity,
       double storeCapacity,
       DoubleSummaryStatistics bookingShares,
       double answerRate,
+      double bookingNodeCount,
       List<RatedReport> reports) {
     double totalRate = reports.stream().mapToDouble(RatedReport::requestRate).sum();
     if (totalRate == 0 || storeCapacity == 0) {
       return capacity;
     }
-    double nodesPerReport = (double) router.listServingNodes(Tier.BOOKING).size() / reports.size();
+    double nodesPerReport = bookingNodeCount / reports.size();
     List<KeyGroup> groups = new ArrayList<>();
     double nearEntryCount = (double) caches.countEdgeEntries() * router.getCells().getCount();
     double forwardedShare = 1;

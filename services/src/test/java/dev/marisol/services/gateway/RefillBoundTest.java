@@ -61,6 +61,7 @@ class RefillBoundTest {
             2 * SHARD_CAPACITY,
             DoubleStream.of(bookingShare, 0).summaryStatistics(),
             /* answerRate= */ 4000,
+            /* bookingNodeCount= */ settings.topology().bookingNodes(),
             List.of(
                 new RefillBound.RatedReport(
                     new PopularityReport(0, List.of(new KeyGroup(KEY_COUNT, 1))), 4000)));

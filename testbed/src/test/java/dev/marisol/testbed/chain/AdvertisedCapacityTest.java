@@ -112,6 +112,26 @@ class AdvertisedCapacityTest {
         .isBetween(0.3 * answeredRate, 1.1 * answeredRate);
   }
 
+  /** The keys to refill are the same, however many nodes have them. */
+  @Test
+  void doesNotFallWithTheLossOfBookingNodesThatAreNotTheLimit() throws Exception {
+    String yaml =
+        """
+        scale: 0.1
+        duration: 1s
+        recovery_window: 20s
+        topology: {gateways: 2, booking_nodes: 6, cache_nodes: 2, store_shards: 1}
+        store: {capacity: 20000}
+        faults: [{at: 8s, type: kill, target: [booking-1, booking-3, booking-5]}]
+        """;
+
+    List<Figures> seconds =
+        CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory).timeline();
+
+    assertThat(seconds.get(25).get(Figure.ADVERTISED_CAPACITY))
+        .isGreaterThan(0.85 * seconds.get(7).get(Figure.ADVERTISED_CAPACITY));
+  }
+
   @Test
   void staysAtTheAnsweredRateInALongSlowdown() throws Exception {
     Figures during =
