@@ -41,8 +41,8 @@ final class WarmUpPlan {
   /** A store that is this much slower collapses a chain without controls within a second. */
   private static final double COLLAPSE_SLOWDOWN = 10;
 
-  /** With the default timeouts, the pools are full and the gateways retry for most of this time. */
-  private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(2);
+  /** With the default timeouts, the pools and then the sockets are full for half of this time. */
+  private static final Duration COLLAPSE_DURATION = Duration.ofMillis(2500);
 
   /** The CPU time that an average process's compilers may need beyond the steps' first passes. */
   private static final Duration REPEAT_CPU_PER_PROCESS = Duration.ofSeconds(2);
@@ -127,8 +127,7 @@ final class WarmUpPlan {
     if (includesCollapse) {
       // It follows the healthy steps, since C2 inlines only the calls that it has seen often.
       steps.add(
-          createSingleStep(
-              createLoad(0.3, COLLAPSE_DURATION, Riders.COLLAPSING), COLLAPSE_SLOWDOWN));
+          createSingleStep(createLoad(1, COLLAPSE_DURATION, Riders.COLLAPSING), COLLAPSE_SLOWDOWN));
     }
     WarmUpLoad fullLoad = createLoad(1, isHighRate ? LONG_PASS : MEDIUM_PASS, Riders.BOUNDED);
     steps.add(new WarmUpStep(fullLoad, FAST, () -> isUnsettled(fullLoad)));

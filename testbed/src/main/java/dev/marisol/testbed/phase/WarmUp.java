@@ -86,21 +86,21 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
   private CompletableFuture<Void> endOverload(WarmUpStep step) {
     if (step.load().riders() == WarmUpLoad.Riders.COLLAPSING) {
       // The requests in the sockets and the gateways' retries would fill the queues again.
-      return nodes
-          .emptyQueues()
-          .thenCompose(done -> failRequests(Tier.GATEWAY))
-          .thenCompose(done -> failRequests(Tier.BOOKING))
+      // A node applies its commands in order, so none waits for a saturated node's confirmation.
+      return CompletableFuture.allOf(
+              nodes.speedUpStages(),
+              failRequests(Tier.GATEWAY),
+              failRequests(Tier.BOOKING),
+              nodes.expireQueues())
           .thenCompose(done -> Futures.sleep(context.loop(), OPEN_ATTEMPTS_TIMEOUT.toNanos()));
     }
     return step.slowdownFactor() > 1 ? nodes.emptyQueues() : Futures.getCompleted();
   }
 
-  /** Makes {@code tier} refuse its queue, and every new request until the next step begins. */
+  /** Makes {@code tier} fail every new request until the next step begins. */
   private CompletableFuture<Void> failRequests(Tier tier) {
-    return nodes
-        .commandTier(
-            tier, (node, onDone) -> cluster.setConditions(node, NodeConditions.ofErrors(1), onDone))
-        .thenCompose(done -> nodes.commandTier(tier, cluster::expireQueue));
+    return nodes.commandTier(
+        tier, (node, onDone) -> cluster.setConditions(node, NodeConditions.ofErrors(1), onDone));
   }
 
   private CompletableFuture<Void> enableShadowTrains(boolean enabled) {
