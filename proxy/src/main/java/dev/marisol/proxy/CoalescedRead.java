@@ -196,7 +196,7 @@ final class CoalescedRead extends LoopMember implements RequestHandler, ClientSt
 
   private void beginSharing(SharedRequest shared, HttpResponse head) {
     boolean isShareable = SharedResponse.isShareable(head);
-    boolean isPublic = isShareable && loop.controls.coalescer.recordResponse(shared, head);
+    boolean isPublic = loop.controls.coalescer.recordResponse(shared, head, isShareable);
     if (head.status().code() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
       endSharing(CoalescedRead::onLeaderShed);
     } else if (!isShareable || shared.close().isEmpty()) {

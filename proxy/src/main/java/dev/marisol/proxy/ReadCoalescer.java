@@ -107,7 +107,7 @@ final class ReadCoalescer {
   private final long originNanos = NanoClock.SYSTEM.nanoTime();
   private final Map<Key, SharedRequest> requests = new ConcurrentHashMap<>();
 
-  /** The last shareable answers of recent reads, by hash. Empty if no route shares. */
+  /** The last answers of recent reads, by hash. Empty if no route shares. */
   private final AtomicReferenceArray<@Nullable LastAnswer> lastAnswers;
 
   /** When each client's last write was answered, by a hash of its id. Empty if no route shares. */
@@ -153,15 +153,19 @@ final class ReadCoalescer {
   }
 
   /**
-   * Records the head of a shareable response, and returns whether any address may get it. A server
-   * error seldom has caching headers, so it is as public as its read's last answer.
+   * Records the head of a response, and returns whether any address may get it. A server error
+   * seldom has caching headers, so it is as public as its read's last answer. No error is an
+   * answer.
    */
-  boolean recordResponse(SharedRequest request, HttpResponse head) {
-    boolean isPublic = SharedResponse.isMarkedPublic(head);
-    if (head.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
-      return isPublic || wasPublic(request.readHash);
+  boolean recordResponse(SharedRequest request, HttpResponse head, boolean isShareable) {
+    boolean isPublic = isShareable && SharedResponse.isMarkedPublic(head);
+    HttpStatusClass statusClass = head.status().codeClass();
+    if (statusClass == HttpStatusClass.SERVER_ERROR) {
+      return isPublic || (isShareable && wasPublic(request.readHash));
     }
-    lastAnswers.set(findReadIndex(request.readHash), new LastAnswer(request.readHash, isPublic));
+    if (statusClass != HttpStatusClass.CLIENT_ERROR) {
+      lastAnswers.set(findReadIndex(request.readHash), new LastAnswer(request.readHash, isPublic));
+    }
     return isPublic;
   }
 

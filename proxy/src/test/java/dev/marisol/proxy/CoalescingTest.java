@@ -174,6 +174,24 @@ class CoalescingTest {
     assertThat(follower.readStatus()).isEqualTo(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Cache-Control: private", "Set-Cookie: id=1"})
+  void failureOfAPrivateReadReachesNoOtherAddress(String header) throws Exception {
+    server.writeLines("HTTP/1.1 200 OK\nConnection: close\nContent-Length: 0\n" + header + "\n\n");
+    leader.readStatus();
+    fixture.connect(proxy).writeGet("/events/1");
+    RawConnection failing = upstream.accept();
+    failing.readHead();
+    upstream.serve((head, second) -> second.writeOk("own"));
+
+    RawConnection other =
+        fixture.connect(proxy).writeGet("/events/1", "X-Forwarded-For: 192.0.2.1");
+    waitUntil(() -> upstream.requestCount.get() + readMetric(proxy, "followers_total") == 1);
+    failing.writeLines("HTTP/1.1 503 Busy\nConnection: close\nContent-Length: 0\n\n");
+
+    assertThat(other.readStatus()).isEqualTo(200);
+  }
+
   @Test
   void unmarkedResponseOfAnotherTargetDoesNotEndTheSharing() throws Exception {
     upstream.serve((head, second) -> second.writeOk("unmarked"));
