@@ -61,4 +61,5 @@ Of 1,200 seeds, all agreed in every count. One recovered run was `invalid`, beca
 ## A request for the login form hid the login page
 
 A model tester found one more false pass. With the login `POST /login?remember=1` and a request `GET /login` for its form, the path seemed to serve several pages, so only a redirect with `remember=1` counted as one to the login page: 688 orders that were never placed counted as answered.
-Only another request with a query of its own now shows that. `ServiceSessionTest.findsThePageOfALoginWithAQuery` has the case.
+The first fix counted only another request with a query of its own. Another model tester then got the same false pass with the form at `GET /login?lang=en`.
+Now a parameter selects the page only if another request gives it another value. Where that guess is too wide, as for `POST /app` beside `/app?action=login`, the probe exits 3 and names `service.login_page`. `ServiceSessionTest.findsThePageOfALoginWithAQuery` has the cases.

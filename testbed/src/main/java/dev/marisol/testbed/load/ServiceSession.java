@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -54,24 +53,38 @@ public final class ServiceSession {
     }
 
     /**
-     * A login's query is normally its input. If its path serves other pages too, as with {@code
-     * /index.php?page=login}, its parameters without a placeholder select the page.
+     * A login's query is normally its input. A parameter without a placeholder selects the page if
+     * another request gives it another value at the same path, as with {@code /app?page=login}. If
+     * none does, all those of {@code /} or an index file do.
      */
     private static String findLoginPageQuery(ServiceSpec service) {
       ServiceSpec.RequestSpec login = service.login();
-      if (login == null || !servesOtherPages(service, login)) {
+      if (login == null) {
         return "";
       }
-      return Stream.of(StringUtils.split(StringUtils.substringAfter(login.path(), '?'), '&'))
-          .filter(parameter -> !parameter.contains("{"))
-          .collect(Collectors.joining("&", "?", ""));
+      String path = StringUtils.substringBefore(login.path(), '?');
+      List<String> otherParameters =
+          service.requests().stream()
+              .filter(other -> other.path().startsWith(path + "?"))
+              .flatMap(Context::streamParameters)
+              .toList();
+      List<String> fixed =
+          streamParameters(login).filter(parameter -> !parameter.contains("{")).toList();
+      List<String> selectors =
+          fixed.stream().filter(parameter -> hasOtherValue(otherParameters, parameter)).toList();
+      return "?"
+          + String.join(
+              "&", selectors.isEmpty() && path.matches("/|.*/index\\.\\w+") ? fixed : selectors);
     }
 
-    private static boolean servesOtherPages(ServiceSpec service, ServiceSpec.RequestSpec login) {
-      String path = StringUtils.substringBefore(login.path(), '?');
-      return path.matches("/|.*/index\\.\\w+")
-          || service.requests().stream()
-              .anyMatch(other -> !other.equals(login) && other.path().startsWith(path + "?"));
+    private static Stream<String> streamParameters(ServiceSpec.RequestSpec request) {
+      return Stream.of(StringUtils.split(StringUtils.substringAfter(request.path(), '?'), '&'));
+    }
+
+    private static boolean hasOtherValue(List<String> parameters, String parameter) {
+      String prefix = StringUtils.substringBefore(parameter, '=') + "=";
+      return parameters.stream()
+          .anyMatch(other -> other.startsWith(prefix) && !other.equals(parameter));
     }
 
     /** Returns the path of the service's URL, which precedes that of each request. */

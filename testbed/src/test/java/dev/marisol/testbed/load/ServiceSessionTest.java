@@ -199,6 +199,9 @@ class ServiceSessionTest {
   @CsvSource({
     "/events, /sign-in?user=u{client_index}&remember=1, /api/sign-in?next=a, true",
     "/sign-in, /sign-in?remember=1, /api/sign-in?next=a, true",
+    "/sign-in?lang=en, /sign-in?remember=1, /api/sign-in?next=a, true",
+    "/sign-in?lang=en, /sign-in?lang=en&remember=1, /api/sign-in?next=a, true",
+    "/app?page=events, /app?page=login&remember=1, /api/app?page=login, true",
     "/events, /index.php?action=login, /api/index.php?page=thanks, false",
     "/events, /?action=login, /api/?page=thanks, false",
     "/app?page=events, /app?page=login&user=u{client_index}, /api/app?next=a&page=login, true",
