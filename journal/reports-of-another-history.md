@@ -60,10 +60,10 @@ The same tester then lost 100 of 200 bookings with the first version of the filt
 Its restore was the latest, so the three serving hosts took themselves for outdated. A restore under which a shard has already run now counts only from a host that serves, or from most hosts of a chain that starts.
 Requiring a serving host alone was rejected on paper: with `replicas: 1`, the chain cannot serve without the host that missed the restore.
 
-Two smaller finds followed. A copy that had only been resized, or had retired a host, still changed the serving chain. A host that joins one now gives up whatever it knows beyond it, except added hosts, since that is how a host joins.
+Two smaller finds followed. A copy that had only been resized, or had retired a host, still changed the serving chain. A host that joins one now gives up whatever it knows beyond it, except the hosts of its `--added-hosts`, since that is how a host joins.
 And a repaired host that returned after its own `restore` was refused for its unused directory, because no mark was left. A leader now suffices there.
 
-A further model tester lost 100 of 200 bookings again: an empty host took the copy's restore, and the two outnumbered the first real host that they heard. An empty host now follows the same rule, and the majority is of all hosts.
+A further model tester lost 100 of 200 bookings again: an empty host took the copy's restore, and the two outnumbered the first real host that they heard. An empty host now follows the same rule, and the majority is of all hosts. That fix [had two bugs of its own](hosts-that-waited-or-miscounted.md).
 
 ## Cost
 

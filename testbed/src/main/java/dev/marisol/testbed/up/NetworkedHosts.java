@@ -80,10 +80,6 @@ final class NetworkedHosts implements OtherHosts {
   private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
   private final JoinOrder joinOrder;
-
-  /** The host of each node before any repair. */
-  private final List<Integer> originalHosts;
-
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
@@ -121,7 +117,7 @@ final class NetworkedHosts implements OtherHosts {
     this.layout = layout;
     this.group = group;
     joinOrder = new JoinOrder(hosts, group.getLoop().nanoTime());
-    originalHosts = hosts.assignNodes(topology);
+    List<Integer> originalHosts = hosts.assignNodes(topology);
     links =
         new HostLinks<>(
             group.getLoop(),
@@ -213,9 +209,15 @@ final class NetworkedHosts implements OtherHosts {
     return membership.getHosts().describeHost(host) + " " + reason;
   }
 
-  /** A host without marks is of no history yet, so it neither counts for one nor is refused. */
+  /**
+   * A host without marks is of no history yet, so it neither counts for one nor is refused. Nor
+   * does {@code marisol restore} give one to a directory without replicas' files.
+   */
   private boolean hasMarks() {
-    return !marks.getMarks().equals(ChainMarks.NONE);
+    ChainMarks present = marks.getMarks();
+    return nodesWithFiles.isEmpty()
+        ? !present.shards().isEmpty()
+        : !present.equals(ChainMarks.NONE);
   }
 
   private Set<Integer> listReplicaHosts() {
@@ -556,14 +558,16 @@ final class NetworkedHosts implements OtherHosts {
     Set<Integer> hosts = new TreeSet<>(report.agreeingHosts());
     hosts.add(report.host());
     hosts.remove(layout.hostIndex());
-    int originalCount = membership.getHosts().originalCount();
-    RestoreQuorum quorum =
-        new RestoreQuorum(
-            hosts,
-            Target.parse("store", topology).nodeIndexes().stream()
-                .map(node -> report.repairs().locations().getHost(node, originalHosts))
-                .collect(Collectors.toSet()),
-            Math.max(membership.countHosts(), originalCount + report.addedHosts().size()));
+    int hostCount =
+        Math.max(
+            membership.countHosts(),
+            membership.getHosts().originalCount() + report.addedHosts().size());
+    Set<Integer> activeHosts =
+        IntStream.range(0, hostCount)
+            .filter(host -> !report.repairs().locations().isRetired(host))
+            .boxed()
+            .collect(Collectors.toSet());
+    RestoreQuorum quorum = new RestoreQuorum(hosts, activeHosts, hostCount);
     return hasMarks()
         ? quorum.overridesMarks()
         : quorum.admitsNewHost(layout.hostIndex(), foreignHosts.listHosts());

@@ -9,10 +9,10 @@ import java.util.stream.Stream;
  * only with a quorum.
  *
  * @param hosts those that share the restore, without this host
- * @param replicaHosts those that have a replica, by the locations of {@code hosts}
+ * @param activeHosts those that are not retired, as far as {@code hosts} know
  * @param hostCount the hosts of the chain, including this one
  */
-record RestoreQuorum(Set<Integer> hosts, Set<Integer> replicaHosts, int hostCount) {
+record RestoreQuorum(Set<Integer> hosts, Set<Integer> activeHosts, int hostCount) {
   /** Returns whether a host with marks of its own gives them up. */
   boolean overridesMarks() {
     return 2 * hosts.size() > hostCount;
@@ -20,16 +20,15 @@ record RestoreQuorum(Set<Integer> hosts, Set<Integer> replicaHosts, int hostCoun
 
   /**
    * Returns whether {@code localHost}, which has no marks, takes the restore. It does not count
-   * among the hosts. If it replaces a replica's host, all others of those suffice, as they do for a
-   * chain that was never restored. One wrong directory never does.
+   * among the hosts. Retired hosts may be stopped for good, so all active ones suffice too, unless
+   * that is a single one.
    *
    * @param foreignHosts those that have replied with any history that {@code localHost} lacks
    */
   boolean admitsNewHost(int localHost, Set<Integer> foreignHosts) {
     return 2 * hosts.size() > hostCount - 1
         || (hosts.size() > 1
-            && replicaHosts.contains(localHost)
-            && Stream.concat(replicaHosts.stream(), foreignHosts.stream())
+            && Stream.concat(activeHosts.stream(), foreignHosts.stream())
                 .allMatch(host -> host == localHost || hosts.contains(host)));
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -79,6 +80,23 @@ class OtherHistoriesIT {
 
       assertThat(chain.waitForRefusal(1)).contains("15 on this host, 8 on host 0");
       assertThat(readMarkedCount(chain, 0)).isEqualTo(8);
+    }
+  }
+
+  /** Host 1 has the only replica of shard 0, and host 0 that of shard 1. */
+  @Test
+  void emptyReplacementWithARestoredShardJoinsAChainThatWasRestoredBefore() throws Exception {
+    try (LoopbackChain chain = new LoopbackChain(root, 2, 2, 1)) {
+      FileUtils.forceMkdir(chain.getHost(0).directory().toFile());
+      chain.getHost(0).runCommand(0, "restore");
+      chain.startHosts(0, 1);
+      chain.stopHosts(0, 1);
+      FileUtils.cleanDirectory(chain.getHost(1).directory().toFile());
+      chain.getHost(1).runCommand(0, "restore", "--shard=0");
+
+      chain.launchHosts(0, 1);
+
+      assertThat(chain.waitForStart(1)).as(chain.getProcess(1).readOutput()).isTrue();
     }
   }
 
