@@ -24,8 +24,7 @@ By reading, a busy client could also make 1 ms the room's usual timeout, after w
 
 **Cost.** Where timeouts differ, a stall of a route whose baseline exceeds half of the timeout is detected after two baselines. During a slowdown of over twofold, short timeouts count as failures until the baseline has followed.
 
-**Open, and not attempted.** A model tester sent one fast request a second, with a 10 s timeout, to an overloaded route of 750 ms. Its goodput fell from 1,183 to between 130 and 177 per 30 s, as on 0.5.0.
-`FailureBreakerTest.fastRequestsWithALongTimeoutMakeNoOtherLate` is expected to fail.
+A few fast requests with a long timeout could still [cut a slow route's goodput](long-timeouts-steered-the-limit.md).
 
 **Tests.** `FailureBreakerTest.shortTimeoutsOfOneClientDelayNoOther` and `WaitingRoomTest.ignoresShedsOfAClientThatHasMadeItsShortTimeoutTheUsualOne` failed before.
 

@@ -76,7 +76,7 @@ As `POST`s, such misses still cost their route 46% of its hits. After its call a
 
 The first two still lose more than 0.5.0, probably at the onset: requests that start before the gate has proved its limit cannot expire in its queue any more.
 Refusing by the predicted wait also while the limit is unproven gave the first 275 in three runs, but in a simulation it shed 34 and 82 requests of a service that was merely slower. It was not kept.
-`UnsheddableRouteTest.normalSurgeCostsACriticalRouteNothing` is expected to fail. The other tests are in that class, `GatedDataSourceTest` and `HiddenShedTest`, and failed without their fixes.
+Most of that loss had [another cause](shed-at-the-first-call.md). `UnsheddableRouteTest.normalSurgeCostsACriticalRouteNothing` is expected to fail. The other tests are in that class, `GatedDataSourceTest` and `HiddenShedTest`, and failed without their fixes.
 
 A cache miss that is refused after any query, such as a session's lookup, is now a 504 and not a 429. The tasks of an answered request wait with the highest ordinary priority.
 
