@@ -26,6 +26,12 @@ final class PacedReader {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
 
+  /**
+   * The gateway of a lost host never replies. So until a gateway has given a result, the timeout is
+   * this long, times one more than the gateways that have failed in a row.
+   */
+  private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
   /** The largest window, as a multiple of the base window. */
   private static final int MAX_WINDOW_FACTOR = 8;
 
@@ -45,26 +51,33 @@ final class PacedReader {
   private int baseWindow;
   private int window = 1;
   private int openCount;
-  private int gateway;
+
+  /** The gateways to try, in order. {@link #position} is the index of the current one. */
+  private int[] gatewayOrder = {};
+
+  private int position;
+  private int failedGatewayCount;
+  private boolean hasResultFromGateway;
   private long lastResultNanos;
 
   /**
-   * Creates a reader that sends through the gateway at {@code gateway} until that fails.
+   * Creates a reader.
    *
    * @param targetLatencyNanos the longest round trip that lets the window exceed its base size
    */
-  PacedReader(EventLoop loop, List<Caller> gateways, int gateway, long targetLatencyNanos) {
+  PacedReader(EventLoop loop, List<Caller> gateways, long targetLatencyNanos) {
     this.targetLatencyNanos = targetLatencyNanos;
     this.loop = loop;
     this.gateways = gateways;
-    this.gateway = gateway;
   }
 
   void addRead(Read read) {
     unsentReads.add(read);
   }
 
-  void start(int newBaseWindow) {
+  /** Sends through each gateway of {@code newGatewayOrder} until that fails. */
+  void start(int newBaseWindow, int[] newGatewayOrder) {
+    gatewayOrder = newGatewayOrder;
     baseWindow = newBaseWindow;
     lastResultNanos = loop.nanoTime();
     fillWindow();
@@ -83,14 +96,21 @@ final class PacedReader {
       openCount++;
       Read read = unsentReads.remove();
       gateways
-          .get(gateway)
-          .call(read.createRequest(), RequestContext.DEFAULT, TIMEOUT_NANOS, new OpenRead(read));
+          .get(gatewayOrder[position])
+          .call(
+              read.createRequest(), RequestContext.DEFAULT, getTimeoutNanos(), new OpenRead(read));
     }
+  }
+
+  private long getTimeoutNanos() {
+    return hasResultFromGateway
+        ? TIMEOUT_NANOS
+        : Math.min(TIMEOUT_NANOS, (1 + failedGatewayCount) * PROBE_TIMEOUT_NANOS);
   }
 
   private final class OpenRead implements ReplyHandler {
     private final Read read;
-    private final int usedGateway = gateway;
+    private final int usedPosition = position;
     private final long sendNanos = loop.nanoTime();
 
     OpenRead(Read read) {
@@ -99,7 +119,9 @@ final class PacedReader {
 
     @Override
     public void onReply(Message reply) {
-      if (read.tryRecord(reply, usedGateway, sendNanos)) {
+      if (read.tryRecord(reply, gatewayOrder[usedPosition], sendNanos)) {
+        hasResultFromGateway |= usedPosition == position;
+        failedGatewayCount = 0;
         lastResultNanos = loop.nanoTime();
         window =
             lastResultNanos - sendNanos <= targetLatencyNanos
@@ -118,7 +140,11 @@ final class PacedReader {
 
     private void retryLater() {
       window = Math.max(1, window / 2);
-      gateway = (usedGateway + 1) % gateways.size();
+      if (usedPosition == position) {
+        position = (position + 1) % gatewayOrder.length;
+        failedGatewayCount++;
+        hasResultFromGateway = false;
+      }
       unsentReads.add(read);
       loop.schedule(BACKOFF_NANOS, this::releaseSlot);
     }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Reads back every booking that the measured period attempted, and then the availability of the
@@ -45,6 +46,7 @@ final class ReadBackPhase {
 
   private static final int FINAL_READ_KEY_COUNT = 100;
 
+  private final LoadPeriod.Context context;
   private final EventLoop loop;
   private final Scenario scenario;
 
@@ -62,6 +64,7 @@ final class ReadBackPhase {
   private final Int2IntOpenHashMap bookingCountsByKey = new Int2IntOpenHashMap();
 
   ReadBackPhase(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
+    this.context = context;
     loop = context.loop();
     scenario = context.scenario();
     this.history = history;
@@ -74,10 +77,7 @@ final class ReadBackPhase {
             countOpenReads(scenario.store()),
             MIN_OPEN_READS_PER_GENERATOR * partition.generatorCount());
     for (int shard = 0; shard < scenario.topology().storeShards(); shard++) {
-      int gateway =
-          context.routes().selectGatewayOfShard(shard, shard + partition.generatorIndex());
-      readersByShard.add(
-          new PacedReader(loop, gateways, gateway, getTargetLatency(scenario).toNanos()));
+      readersByShard.add(new PacedReader(loop, gateways, getTargetLatency(scenario).toNanos()));
     }
   }
 
@@ -113,8 +113,23 @@ final class ReadBackPhase {
     // In a chain with cells, a generator has the keys of only a few shards.
     int shardCount = (int) readersByShard.stream().filter(reader -> !reader.isFinished()).count();
     int windowCount = Math.max(shardCount * loopCount, MIN_WINDOW_COUNT);
-    readersByShard.forEach(
-        reader -> reader.start(Math.max(openReadCount / windowCount, MIN_SHARD_WINDOW)));
+    for (int shard = 0; shard < readersByShard.size(); shard++) {
+      readersByShard
+          .get(shard)
+          .start(Math.max(openReadCount / windowCount, MIN_SHARD_WINDOW), listGateways(shard));
+    }
+  }
+
+  /** The gateways of the shard's cell come first, since other cells may not know its leader. */
+  private int[] listGateways(int shard) {
+    int offset = shard + context.partition().generatorIndex();
+    int gatewayCount = context.gateways().size();
+    return IntStream.concat(
+            IntStream.range(offset, offset + gatewayCount)
+                .map(index -> context.routes().selectGatewayOfShard(shard, index)),
+            IntStream.range(offset, offset + gatewayCount).map(index -> index % gatewayCount))
+        .distinct()
+        .toArray();
   }
 
   boolean isFinished() {

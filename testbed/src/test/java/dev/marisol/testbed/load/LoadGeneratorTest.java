@@ -23,8 +23,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -366,6 +368,48 @@ class LoadGeneratorTest {
     fixture.runStep(fixture.generator::readBack);
 
     assertThat(fixture.gateways.maxOpenCount).isEqualTo(expectedOpenCount);
+  }
+
+  @Test
+  void readBackPassesSilentGatewaysQuicklyAndStaysInTheShardsCell() throws IOException {
+    Fixture fixture =
+        new Fixture(
+            """
+            workload: {rate: 100, booking_share: 1}
+            topology: {gateways: 8, booking_nodes: 4, cache_nodes: 4, store_shards: 2, cells: 2}
+            """,
+            "on");
+    fixture.gateways.script = replyWith(SOLD_OUT);
+    fixture.measureOneSecond();
+    Map<Integer, Set<Integer>> gatewaysByShard = new HashMap<>();
+    fixture.gateways.script =
+        (call, handler) -> {
+          int shard = Placement.getShard(call.request().key(), fixture.scenario.topology());
+          gatewaysByShard.computeIfAbsent(shard, unused -> new HashSet<>()).add(call.gateway());
+          if (gatewaysByShard.get(shard).size() < 4) {
+            fixture
+                .world
+                .getLoop()
+                .schedule(call.timeoutNanos(), () -> handler.onFailure(CallFailure.TIMEOUT));
+          } else if (call.request() instanceof RiderRequest.ReadBooking) {
+            handler.onReply(BookingResult.withoutBooking(BookingResult.Status.NOT_FOUND));
+          } else {
+            handler.onReply(new Availability(SeatMap.createEmpty(600), 0));
+          }
+        };
+    long startNanos = fixture.world.getLoop().nanoTime();
+    long[] endNanos = {0};
+
+    fixture.runStep(
+        onFinished ->
+            fixture.generator.readBack(
+                () -> {
+                  endNanos[0] = fixture.world.getLoop().nanoTime();
+                  onFinished.run();
+                }));
+
+    assertThat(endNanos[0] - startNanos).isLessThan(2 * SECOND);
+    assertThat(gatewaysByShard.get(0)).doesNotContainAnyElementsOf(gatewaysByShard.get(1));
   }
 
   @Test

@@ -23,6 +23,7 @@ final class ScriptedGateways {
       int gateway,
       RiderRequest request,
       boolean retry,
+      long timeoutNanos,
       long clientId,
       @Nullable String ticket) {}
 
@@ -56,6 +57,7 @@ final class ScriptedGateways {
                 gateway,
                 request,
                 context.isRetry(),
+                timeoutNanos,
                 client.clientId(),
                 client.ticket());
         calls.add(call);
