@@ -1,5 +1,7 @@
 package dev.marisol.testbed.load;
 
+import static dev.marisol.services.settings.Placement.HASH_COUNT;
+
 import dev.marisol.services.settings.Cells;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.testbed.scenario.Demand;
@@ -29,6 +31,12 @@ final class OwnedKeys implements KeySelection {
    * all the groups that a high skew leaves idle, and so all of a surge on cold keys.
    */
   private static final double MIN_GROUP_WEIGHT = 0.25;
+
+  /**
+   * The keys of a group are about equally popular, so the hash divides the load of this many within
+   * a tenth. Visiting each of millions of keys would delay every start by a second.
+   */
+  private static final int MIN_EVEN_KEYS_PER_CELL = 100;
 
   /** {@code probability} is under the workload's own skew, and {@code weight} is at least that. */
   private record Part(KeyGroup group, double probability, double weight) {}
@@ -64,17 +72,12 @@ final class OwnedKeys implements KeySelection {
 
   /** Returns the share of all requests that belong to {@code demand} and are for these keys. */
   double getShare(Demand demand) {
-    return cellsByGroup.keySet().stream()
-        .mapToDouble(
-            group ->
-                cells.getCount() == 1
-                    ? demand.getShare(group)
-                    : demand.share()
-                        * IntStream.of(listKeys(group))
-                            .filter(createFilter(group))
-                            .mapToDouble(demand.keys()::getProbability)
-                            .sum())
-        .sum();
+    double share = 0;
+    for (Map.Entry<KeyGroup, BitSet> entry : cellsByGroup.entrySet()) {
+      double[] probabilities = estimateCellProbabilities(entry.getKey(), demand.keys());
+      share += entry.getValue().stream().mapToDouble(cell -> probabilities[cell]).sum();
+    }
+    return demand.share() * share;
   }
 
   private List<List<Part>> listParts(KeyDistribution keys) {
@@ -83,19 +86,8 @@ final class OwnedKeys implements KeySelection {
     IntStream.range(0, cells.getCount()).forEach(cell -> partsByCell.add(new ArrayList<>()));
     double minWeight = MIN_GROUP_WEIGHT / groups.size() / cells.getCount();
     for (KeyGroup group : groups) {
-      double[] probabilities = new double[cells.getCount()];
-      BitSet groupCells = new BitSet();
-      if (cells.getCount() == 1) {
-        probabilities[0] = keys.getProbability(group);
-        groupCells.set(0);
-      } else {
-        for (int key : listKeys(group)) {
-          int cell = cells.getCellOfKey(key);
-          probabilities[cell] += keys.getProbability(key);
-          groupCells.set(cell);
-        }
-      }
-      groupCells.stream()
+      double[] probabilities = estimateCellProbabilities(group, keys);
+      findCells(group)
           .forEach(
               cell ->
                   partsByCell
@@ -141,7 +133,34 @@ final class OwnedKeys implements KeySelection {
     }
   }
 
-  private int[] listKeys(KeyGroup group) {
+  private boolean isEvenlySpread(KeyGroup group) {
+    return cells.getCount() == 1 || group.countKeys() >= MIN_EVEN_KEYS_PER_CELL * cells.getCount();
+  }
+
+  /** Returns at least the cells that have a key of {@code group}. */
+  private IntStream findCells(KeyGroup group) {
+    return isEvenlySpread(group)
+        ? IntStream.range(0, cells.getCount())
+        : IntStream.of(listKeys(group)).map(cells::getCellOfKey).distinct();
+  }
+
+  /** Returns, by cell, the probability of the keys of {@code group}. */
+  private double[] estimateCellProbabilities(KeyGroup group, KeyDistribution keys) {
+    double[] probabilities = new double[cells.getCount()];
+    if (isEvenlySpread(group)) {
+      for (int cell = 0; cell < probabilities.length; cell++) {
+        long hashCount = cells.getFirstHash(cell + 1) - cells.getFirstHash(cell);
+        probabilities[cell] = keys.getProbability(group) * ((double) hashCount / HASH_COUNT);
+      }
+    } else {
+      for (int key : listKeys(group)) {
+        probabilities[cells.getCellOfKey(key)] += keys.getProbability(key);
+      }
+    }
+    return probabilities;
+  }
+
+  int[] listKeys(KeyGroup group) {
     IntArrayList keys = new IntArrayList();
     for (int train = group.trains().start(); train < group.trains().end(); train++) {
       for (int day = group.days().start(); day < group.days().end(); day++) {

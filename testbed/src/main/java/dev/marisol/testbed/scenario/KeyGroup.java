@@ -18,6 +18,10 @@ public record KeyGroup(Range trains, Range days) {
   /** The ranks from {@code start} up to, but not including, {@code end}. */
   public record Range(int start, int end) {}
 
+  public int countKeys() {
+    return (trains.end() - trains.start()) * (days.end() - days.start());
+  }
+
   /**
    * Divides all keys into at most about 2,000 groups. They depend only on the size of {@code
    * inventory}. The most popular trains and days have a range each, so that under any skew no group
