@@ -53,7 +53,7 @@ The first row has single seconds. Attempt 2 looked right on six shapes, and was 
 - For the four reads of `national-release`, the corrected form was 5% too cold for 15 s. It assumes that the journey's first read is independent of the other journeys on that key, and it is not, given that none of them read later.
 
 A replay needs no such assumption, but starts from a state that has the error of attempt 1. That error is a burst of fills, and fills repeat every TTL, so attempt 3 met its own echo. I had expected two TTLs to damp it.
-Spreading the start of the replay spreads the echo. The replay costs 24 s for six million keys, against 7.5 s for attempt 2, in the background of the start-up.
+Spreading the start of the replay spreads the echo. The replay costs 24 s for six million keys, against 7.5 s for attempt 2, in the background of the start-up. It was [made faster](start-up-time.md) later.
 
 **The larger error was not in the sample.** On 18 machines, `national-release` began at 95% store utilization and reached 80% after 14 s, and controls off collapsed before the trigger. Preloading took 3 s there, during which a tenth of all
 entries expired unread. Small runs preload in milliseconds, so none had shown it. Nodes now move every expiry by the time from their preload to time zero. At scale 0.6 on one machine, the store is then 73, 79, 81, 75 and 76% busy in the

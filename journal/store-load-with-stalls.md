@@ -20,6 +20,8 @@ The simulation has half of that topology at 13,500 requests/s, with a round trip
 A booking node took a cache node for slow once a lookup was 30 ms old, and then sent each further lookup to the store too, at the lowest priority. Those queries fill whatever capacity the store has left, and each counts as a miss.
 A booking node that was paused itself found its own lookups old, and did the same.
 
+The samples of a pair on 24 machines confirm it. With controls on, the store got 110,000 queries/s, although the cache nodes missed only 83,000 times and 2,600 seats were sold. With controls off it got 93,500, for 89,700 misses.
+
 The guesses were late feed relays, ageing of the preload, and edge caches that hide reads from the cache tier's LRU. None is needed to explain it: a feed may lag by 1.9 s, ageing is the same for both control sets, and these caches never evict.
 
 ## Fix
