@@ -23,6 +23,13 @@ that the verdict is about. That is a life table: the chance to lose a journey is
 - The tail still waits if a rider got a ticket for the waiting room, if `max_lost_journeys` needs the exact count, or if the sample could hold a journey that began before the trigger ended.
 - It also waits for journeys of up to 10 s, and for a user's service. At first it did not, and `ServiceLogAgreementTest` found 52 lost journeys where the service's own log had 246 that never ordered.
 
+A model tester found two mistakes in the first version.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A rate that still rose gave `recovered`, where the whole tail gave `degraded` with 6,616 lost journeys | The sampled bookings were those of earlier, fewer journeys. The stream was assumed to be steady, and nothing tested it | The profile must be constant since the earliest sampled start. A stream that refills after an outage has the same flaw, so all requests must also have equal counts, within five standard deviations |
+| 8 `lost_journeys`, although no rider could give up | A journey whose latest request had failed was lost, even if its refresh was due | It is censored too |
+
 The false verdict that the tail fixed, 4% of the requests lost in a journey of ten, fails the generator's test of 1%, so its tail is as long as before. With censored journeys the checker also finds such a run `degraded`.
 
 | option | why not |
@@ -33,7 +40,7 @@ The false verdict that the tail fixed, 4% of the requests lost in a journey of t
 | Shorten the 4 s of a collapse | They are the four attempts of the last measured request, and a late answer changes the result |
 
 `national-release` simulated at 48,600 requests/s, one generator's share: **30.4 s became 0.03 s with controls on, and 11.0 s became 4.0 s with controls off**, with the same verdicts.
-The cost: `finished_journeys` no longer includes the last 30 s of starts, a collapse's `lost_journeys` lacks the few riders who were thinking, and a relapse within 30 s after the run is no longer seen by accident.
+The cost: `finished_journeys` no longer includes the last 30 s of starts, a collapse's `lost_journeys` lacks the starts of its last seconds, which had a refresh left, and a relapse within 30 s after the run is no longer seen by accident.
 
 ## The drain: refused requests came back
 
@@ -47,6 +54,9 @@ A simulated collapse behind a pool of one slot: 110.6 s became 11.0 s, read-back
 It read 128,000 bookings a second with 1,408 open, at 11 ms each. The leaders used half a core and the machine was 20% busy. The window now grows to eight times its size while a read takes under a fifth of the shortest timeout.
 
 210,539 bookings of one shard on real processes, from the read-back's start to the report, alternately: 26.2, 30.0 and 27.1 s before; 8.1, 10.1 and 8.1 s after. About 2 s of each is the check.
+
+On 24 hosts the read-back took 1.3 s, but 17.7 s after the loss of a zone and a machine. A reader moved to the next gateway after any failure, waited 2 s at each silent one, and so walked into other cells, whose
+booking nodes did not know the shard's leader. It now tries its cell's gateways first, and gives an untried one 250 ms, and 250 ms more after each failure in a row.
 
 The runner then read all histories for their checksums on one thread, 8.4 GB after a collapse. It now uses all cores.
 
@@ -97,4 +107,4 @@ Checking during the next run's start was not built. On one machine that phase us
 
 `result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, a part of `million-requests`, and the run with 400 faults.
 
-**Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, `LoadTailTest.waitsForJourneysOnlyWithoutAConclusiveSample`, two cases of `PopulationTest`, `LoadGeneratorTest.readBackKeepsMoreReadsOpenOnALargerOrFasterStore`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.
+**Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, `LoadGeneratorTest.readBackKeepsMoreReadsOpenOnALargerOrFasterStore`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.

@@ -217,6 +217,22 @@ class PopulationTest extends RunTest {
   }
 
   @Test
+  void doesNotLoseACensoredJourneyThatWaitsForARefresh() {
+    addLoadTail(20);
+    long time = RunBuilder.END_MILLIS - 10;
+    long journeyId = 1_000_000;
+    run.addWrite(time, writer -> writer.writeJourneyStart(journeyId, PEOPLE, time * MILLISECOND));
+    addRequest(journeyId, time, /* booking= */ false, Reply.SHED);
+    endJourney(journeyId, time + 30, JourneyEnd.CENSORED);
+    cutOffReason = JourneyEnd.CENSORED;
+
+    RunResult result = checkJourneys((start, now, booking) -> Reply.ANSWER);
+
+    assertThat(result.loss().lostRequests()).isEqualTo(1);
+    assertThat(result.countLostJourneys()).isZero();
+  }
+
+  @Test
   void losesCensoredJourneysIfARequestOfTheirsIsTooRareInTheFinalPeriod() {
     thinkMillis = 5000;
     startGapMillis = 250;

@@ -18,7 +18,10 @@ final class OpenJourney {
     LOST,
     /** The load ended while the rider was between two steps, with its latest request answered. */
     IN_PROGRESS,
-    /** In progress too, but with an estimated result; see {@link CensoredJourneys}. */
+    /**
+     * In progress when the load ended early, with an estimated result; see {@link
+     * CensoredJourneys}.
+     */
     CENSORED
   }
 
@@ -116,6 +119,10 @@ final class OpenJourney {
       throw new HistoryFormatException(
           "journey %d ended as %s without an answer to step %d"
               .formatted(journeyId, reason, completedStepCount));
+    }
+    // The rider would have repeated a failed request.
+    if (reason == JourneyEnd.CENSORED && !isComplete && !isWaiting()) {
+      return Result.CENSORED;
     }
     if (reason == JourneyEnd.GAVE_UP || (hasRequest && !isLatestRequestAnswered && !isComplete)) {
       return Result.LOST;

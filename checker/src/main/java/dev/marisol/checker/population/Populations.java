@@ -143,9 +143,7 @@ public final class Populations {
     if (journey.startNanos >= tailStartNanos) {
       return;
     }
-    if (result == OpenJourney.Result.IN_PROGRESS && reason == JourneyEnd.CENSORED) {
-      result = OpenJourney.Result.CENSORED;
-    } else if (result == OpenJourney.Result.IN_PROGRESS && endNanos >= tailStartNanos) {
+    if (result == OpenJourney.Result.IN_PROGRESS && endNanos >= tailStartNanos) {
       // The tail has lasted as long as a journey with timely answers can take.
       result = OpenJourney.Result.LOST;
     }

@@ -20,6 +20,12 @@ final class FinalJourneySample {
   /** Journeys succeed if all failures are at most this share of the rarest request's answers. */
   private static final double MAX_FAILURE_SHARE = 0.01;
 
+  /**
+   * In a steady stream, the answers to any two requests differ by at most this many standard
+   * deviations. A request with fewer has yet to get its full load, as after an outage.
+   */
+  private static final double MAX_DEVIATION_COUNT = 5;
+
   /** Journeys fail if there are this many failures for each answer. */
   private static final int MIN_FAILURES_PER_ANSWER = 9;
 
@@ -64,8 +70,8 @@ final class FinalJourneySample {
   }
 
   /**
-   * Returns whether nearly all journeys succeed, or nearly all requests fail. Only the tail can
-   * show what becomes of the riders in a waiting room.
+   * Returns whether nearly all journeys of a steady stream succeed, or nearly all requests fail.
+   * Only the tail can show what becomes of the riders in a waiting room.
    */
   boolean isConclusive() {
     Second[] recent =
@@ -81,6 +87,8 @@ final class FinalJourneySample {
     long failureCount = Arrays.stream(recent).mapToLong(second -> second.failureCount).sum();
     boolean succeeds =
         answers.getMin() >= MIN_REQUEST_COUNT
+            && answers.getMax() - answers.getMin()
+                <= MAX_DEVIATION_COUNT * Math.sqrt(2.0 * answers.getMax())
             && failureCount <= MAX_FAILURE_SHARE * answers.getMin();
     boolean fails =
         failureCount >= Math.max(MIN_REQUEST_COUNT, MIN_FAILURES_PER_ANSWER * answers.getSum());

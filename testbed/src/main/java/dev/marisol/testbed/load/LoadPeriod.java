@@ -120,7 +120,7 @@ final class LoadPeriod {
   /**
    * The counts of journeys stay exact where that costs little, where a limit needs them, and for a
    * user's service, whose sessions may fail in any way. A sample must be of journeys that started
-   * after the trigger.
+   * after the trigger, and at the rate of the last ones.
    */
   private boolean acceptsJourneySample(Duration measuredDuration) {
     Duration journeyDuration = scenario.workload().getMaxJourneyDuration();
@@ -128,6 +128,7 @@ final class LoadPeriod {
     return scenario.service() == null
         && journeyDuration.compareTo(Scenario.FINAL_PERIOD) > 0
         && earliestStart.compareTo(scenario.getRecoveryWindowStart(scenario.getTriggerEnd())) >= 0
+        && scenario.workload().rateProfile().isConstantBetween(earliestStart, measuredDuration)
         && scenario.expectations().values().stream()
             .allMatch(expectation -> expectation.limits().maxLostJourneys() == null);
   }

@@ -40,6 +40,15 @@ public record RateProfile(List<Point> points) {
     return before.rate() + fraction * (after.rate() - before.rate());
   }
 
+  /** Returns whether the rate is the same at all times from {@code start} to {@code end}. */
+  public boolean isConstantBetween(Duration start, Duration end) {
+    double rate = getRate(end.toNanos());
+    return getRate(start.toNanos()) == rate
+        && points.stream()
+            .filter(point -> point.at().compareTo(start) > 0 && point.at().compareTo(end) < 0)
+            .allMatch(point -> point.rate() == rate);
+  }
+
   public double getMaxRate() {
     return points.stream().mapToDouble(Point::rate).max().orElseThrow();
   }

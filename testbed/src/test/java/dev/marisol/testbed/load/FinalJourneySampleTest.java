@@ -14,8 +14,10 @@ class FinalJourneySampleTest {
   @ParameterizedTest
   @CsvSource({
     "100, 100, 1, 0, true",
-    "1000, 99, 0, 0, false",
-    "10000, 1000, 11, 0, false",
+    "100, 99, 0, 0, false",
+    "1000, 800, 0, 0, true",
+    "1000, 750, 0, 0, false",
+    "1000, 1000, 11, 0, false",
     "1000, 1000, 0, 1, false",
     "100, 0, 900, 0, true",
     "100, 0, 899, 0, false",

@@ -128,6 +128,22 @@ class LoadTailTest {
     assertThat(measureTailSeconds()).isCloseTo(expectsWait ? 14 : 0, within(0.2));
   }
 
+  /** The last journeys may overload the store with their bookings, unlike the sampled ones. */
+  @Test
+  void waitsForJourneysWhileTheirRateRises() throws Exception {
+    String keys =
+        LONG_JOURNEYS.replace(
+                "rate: 100", "rate_profile: [{at: 0s, rate: 100}, {at: 200s, rate: 110}]")
+            + "trigger: {at: 12s, duration: 1s}\nrecovery_window: 16s";
+    SmallScenarios.simulateAndCheck(
+        ScenarioDocument.parse(CHAIN + keys, "test").resolve(),
+        "on",
+        directory,
+        SimulationHooks.NONE);
+
+    assertThat(measureTailSeconds()).isGreaterThan(13);
+  }
+
   private double measureTailSeconds() throws Exception {
     RunEvents events = RunEvents.readLogs(EventLog.findLogs(directory));
     long stopNanos = events.findEvents(Event.LoadStopped.class).get(0).timeNanos();
