@@ -46,6 +46,8 @@ waits about 50 ms. Above 40 ms the delayed acknowledgement leaves in a packet of
 
 These alternatives were reasoned about, and not built.
 
+The least interval and the two signals have [since changed](request-latency-between-hosts.md).
+
 ## Results
 
 Simulated, the default chain with every node limited for 10 s, one run each. "Before" is the same transport with the interval held at zero.
