@@ -43,6 +43,14 @@ The seeds 8100300 to 8100599 were not used for that choice. 21 of them get sever
 
 This gain is bought with cores: a gateway that had one may now use four. Controls off get them too.
 
+## Slack for lost gateways
+
+The h2c default was one loop for each 150,000 requests/s of the healthy load. A cell of six that loses a zone and a machine keeps three gateways, so `national-release` then had 137,500 a loop.
+Its loops on virtual machines were 52% busy at half of that, and [stayed overloaded](standing-loop-queue.md) beside idle cores.
+
+The default is now one loop for each 130,000 requests/s that a gateway gets after that loss, with controls off and on. `national-release` and `million-requests` get two, and the default chain keeps one.
+By itself this ends the tester's simulated loss. It costs each gateway a second set of connections to its booking nodes. HTTP/1.1 loops are a fifth busy, which already covers the loss.
+
 ## On real processes
 
 Thousands of cached reads a second from one gateway on three cores, in three alternating rounds of h2load on three others. h2load may be the limit of the last h2c figures.
