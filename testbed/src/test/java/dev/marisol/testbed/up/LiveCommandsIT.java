@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.MarisolProcess;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.SharedSecret;
 import dev.marisol.testbed.run.JsonFiles;
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -185,19 +183,13 @@ class LiveCommandsIT {
   }
 
   private static Optional<HostMessage> sendToLastHost(HostMessage request) throws Exception {
-    ScenarioDocument document = ScenarioDocument.load("cache-restart");
-    for (String assignment : ASSIGNMENTS) {
-      document = document.withAssignment(assignment);
-    }
     List<String> names = Collections.nCopies(3, "127.0.0.1");
     HostList hosts =
         HostList.parseEntries(
             names, 0, 3, basePort, "127.0.0.1", SharedSecret.deriveKey("0123456789abcdef", names));
-    String token =
-        hosts.deriveRunToken(ControlSet.ON, "up\0" + document.withoutFaults().resolve().yaml());
     try (NettyEventLoop loop = NettyEventLoop.start("sender", PollSchedule.IMMEDIATE)) {
       HostLinks<HostMessage> links =
-          new HostLinks<>(loop, hosts, token, HostMessage.class, message -> {});
+          new HostLinks<>(loop, hosts, "up", HostMessage.class, message -> {});
 
       return loop.callAndWait(() -> links.callHost(2, request, Duration.ofMinutes(1))).get();
     }
