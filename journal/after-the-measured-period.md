@@ -101,10 +101,26 @@ An attempt's nodes are now found once and shared as one object, which is the key
 
 On one machine, the finished runs are checked from the moment that the last run's load ends. Its drain and read-back leave four fifths of the cores idle, and nothing is measured any more.
 
-Checking during the next run's start was not built. On one machine that phase uses all cores. On several, a host that fails to start exits before it has sent its summaries, and the finished run would lose its verdict.
+The next run's start uses all cores there, so it is no place for a check.
+
+On several hosts it is: the load hosts are a quarter busy for 7 s. The reporter collects the event logs, and finishes the check on another thread while the next run's processes start. Every host waits for its exit status before the
+warm-up, and before it exits after a failed start, since it may have summaries left to send. If a host was lost, the check comes first, because the next run waits for that host.
+The cost: if a generator host dies in those seconds, the finished run may get no report, where it got `invalid`.
+
+## On 24 hosts
+
+One pair of runs, before the overlap, with 1.5 cores of steal time on the mean node host:
+
+| seconds | tail | drain | read-back | check |
+|---|--:|--:|--:|--:|
+| Controls on | 0.4 | 1.0 | 1.3 | 7.6 |
+| Controls off | 5.1 | 2.6 | 1.5 | 8.3 |
+
+What stands in the way of 10 s with controls off: the four attempts of the last measured request and the timeout of the tail's take 5 s, and a history is analysed by one thread, at about 400 ns for each of 9 million attempts.
+Two threads that each decode it and run half of the checks would save at most a third of that, by its profile. They were not built.
 
 ## Equal results
 
-`result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, a part of `million-requests`, and the run with 400 faults.
+`result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, `million-requests` (520 million attempts, now 125 CPU seconds), and the run with 400 faults.
 
-**Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, `LoadGeneratorTest.readBackKeepsMoreReadsOpenOnALargerOrFasterStore`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.
+**Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, two of `LoadGeneratorTest`, `EarlyEndIT.reportsTheFirstRunIfTheSecondCannotStart`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.

@@ -53,17 +53,23 @@ public final class ProcessRunner implements ChainRunner {
   private static final Duration LOG_SYNC_INTERVAL = Duration.ofSeconds(1);
 
   private final @Nullable HostSession session;
+  private final CompletableFuture<?> previousCheck;
   private boolean hasRunService;
   private boolean mayHaveLeftFault;
 
   /** Creates a runner that puts every process on this host, on loopback. */
   public ProcessRunner() {
     session = null;
+    previousCheck = Futures.getCompleted();
   }
 
-  /** Creates the runner of the run that {@code session} has joined. */
-  public ProcessRunner(HostSession session) {
+  /**
+   * Creates the runner of the run that {@code session} has joined. It starts its processes, and
+   * then waits for {@code previousCheck}, which would take CPU from the warm-up.
+   */
+  public ProcessRunner(HostSession session, CompletableFuture<?> previousCheck) {
     this.session = session;
+    this.previousCheck = previousCheck;
   }
 
   @Override
@@ -108,6 +114,7 @@ public final class ProcessRunner implements ChainRunner {
                 layout,
                 group,
                 ports,
+                previousCheck,
                 new AtomicBoolean());
         try {
           if (session != null) {
@@ -176,6 +183,7 @@ public final class ProcessRunner implements ChainRunner {
       ClusterLayout layout,
       ProcessGroup group,
       PortLease ports,
+      CompletableFuture<?> previousCheck,
       AtomicBoolean hasStartedServiceFault) {
 
     void runWithHosts(HostSession session, EventLogWriter log)
@@ -306,6 +314,7 @@ public final class ProcessRunner implements ChainRunner {
         ResourceSampler sampler = new ResourceSampler(group, pidsByNode);
         context.recorder().runAtStart(() -> group.runBlocking(sampler::runSampling, () -> {}));
       }
+      group.runOnLoop(() -> previousCheck);
       RunSequence sequence = new RunSequence(scenario, controls, context, listener);
       group.runOnLoop(
           () ->

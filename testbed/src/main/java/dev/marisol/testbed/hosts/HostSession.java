@@ -38,7 +38,10 @@ public final class HostSession implements AutoCloseable {
   private static final long NO_STATUS = -1;
 
   /** The host that wrote the report of the runs so far, and their exit status. */
-  public record Report(int host, int exitStatus) {}
+  public record Report(int host, int exitStatus) {
+    /** Stands for the exit status of a report that is written while the next run starts. */
+    public static final int DEFERRED = ExitStatus.INVALID + 1;
+  }
 
   private final HostList hosts;
   private int runCount;
@@ -111,7 +114,7 @@ public final class HostSession implements AutoCloseable {
       if (rank >= 0
           && rank <= localRank
           && status >= ExitStatus.EXPECTED
-          && status <= ExitStatus.INVALID) {
+          && status <= Report.DEFERRED) {
         return new Report(hosts.getHostOfRank((int) rank), (int) status);
       }
     }
@@ -120,6 +123,11 @@ public final class HostSession implements AutoCloseable {
   /** Returns whether this host has lost half of all hosts or more in the current run. */
   public boolean isInMinority() {
     return 2 * loop.callAndWait(protocol::countLostHosts) >= hosts.names().size();
+  }
+
+  /** Returns whether this host has lost any other in the current run. */
+  public boolean hasLostHost() {
+    return loop.callAndWait(protocol::countLostHosts) > 0;
   }
 
   /** Ends the current run on every host. */

@@ -24,6 +24,8 @@ record ShareKey(Kind kind, int runIndex, long runId, int reporter, long shedLate
     ALL_LOGS,
     /** The summaries of one host's rider histories, given {@link #ALL_LOGS}. */
     SUMMARIES,
+    /** One byte: the exit status of a report that the reporter writes during the next start. */
+    EXIT_STATUS,
     /** What one host gives to {@link NetworkHostGroup#gatherBytes}, during the run. */
     GATHERED
   }

@@ -5,6 +5,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.hosts.ShareKey.Kind;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.OutputDirectory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -33,6 +36,11 @@ import org.apache.commons.lang3.function.Failable;
  * returns their summaries. Every host has one of these, and answers whichever host reports.
  */
 public final class SharedCheck implements AutoCloseable {
+  /** A run whose event logs this host has, and whose histories are being analysed. */
+  public interface CollectedRun {
+    RunResult finishCheck() throws IOException;
+  }
+
   private static final String LOG_DIRECTORY_NAME = "collected-events";
 
   private final HostSession session;
@@ -70,6 +78,12 @@ public final class SharedCheck implements AutoCloseable {
    * in a subdirectory of this host's share. Returns empty if this host has no record of the run.
    */
   public Optional<RunResult> checkRun(int runIndex) throws IOException {
+    Optional<CollectedRun> collected = collectLogs(runIndex);
+    return collected.isEmpty() ? Optional.empty() : Optional.of(collected.get().finishCheck());
+  }
+
+  /** The first part of {@link #checkRun}. The rest needs only the generator hosts. */
+  public Optional<CollectedRun> collectLogs(int runIndex) throws IOException {
     Optional<EventLog> ownLog = listLogs(runIndex).stream().reduce((earlier, later) -> later);
     if (ownLog.isEmpty()) {
       return Optional.empty();
@@ -102,19 +116,41 @@ public final class SharedCheck implements AutoCloseable {
     Map<Integer, CompletableFuture<byte[]>> firstDownloads =
         fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, 0));
     return Optional.of(
-        RunChecker.checkRun(
-            writeLogs(runIndex, logsByHost),
-            fromNanos -> {
-              Map<Integer, byte[]> summaries = new HashMap<>();
-              Map<Integer, CompletableFuture<byte[]>> downloads =
-                  fromNanos == 0
-                      ? firstDownloads
-                      : fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, fromNanos));
-              for (byte[] share : awaitShares(downloads).values()) {
-                Bundles.splitParts(Bundles.decompress(share)).forEach(summaries::putIfAbsent);
-              }
-              return summaries;
-            }));
+        () ->
+            RunChecker.checkRun(
+                writeLogs(runIndex, logsByHost),
+                fromNanos -> {
+                  Map<Integer, byte[]> summaries = new HashMap<>();
+                  Map<Integer, CompletableFuture<byte[]>> downloads =
+                      fromNanos == 0
+                          ? firstDownloads
+                          : fetchShares(generatorHosts, key.withKind(Kind.SUMMARIES, fromNanos));
+                  for (byte[] share : awaitShares(downloads).values()) {
+                    Bundles.splitParts(Bundles.decompress(share)).forEach(summaries::putIfAbsent);
+                  }
+                  return summaries;
+                }));
+  }
+
+  /** Runs {@code reporter} on another thread, and offers its exit status to all hosts. */
+  public void reportInBackground(int runIndex, IntSupplier reporter) {
+    sharesByKey.put(
+        createStatusKey(runIndex, hosts.localIndex()),
+        CompletableFuture.supplyAsync(() -> new byte[] {(byte) reporter.getAsInt()}, workers));
+  }
+
+  /**
+   * Completes with the exit status of {@link #reportInBackground} on the host {@code reporter}, or
+   * with {@link ExitStatus#INVALID} if that fails or is lost.
+   */
+  public CompletableFuture<Integer> fetchExitStatus(int runIndex, int reporter) {
+    return fetchShare(reporter, createStatusKey(runIndex, reporter))
+        .thenApply(bytes -> Objects.checkIndex(bytes[0], ExitStatus.INVALID + 1))
+        .exceptionally(failure -> ExitStatus.INVALID);
+  }
+
+  private static ShareKey createStatusKey(int runIndex, int reporter) {
+    return new ShareKey(Kind.EXIT_STATUS, runIndex, 0, reporter, 0);
   }
 
   private Map<Integer, CompletableFuture<byte[]>> fetchShares(
@@ -165,7 +201,8 @@ public final class SharedCheck implements AutoCloseable {
   private byte[] createShare(ShareKey key) throws IOException {
     return switch (key.kind()) {
       case OWN_LOGS -> readLogs(key);
-      case ALL_LOGS -> throw new IOException("this host has not collected the event logs");
+      case ALL_LOGS, EXIT_STATUS ->
+          throw new IOException("this host has not collected the event logs");
       case GATHERED -> throw new IOException("this host has ended the run");
       case SUMMARIES -> summarizeHistories(key);
     };

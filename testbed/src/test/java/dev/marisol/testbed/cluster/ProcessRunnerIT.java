@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -90,7 +91,7 @@ class ProcessRunnerIT {
               try (HostSession session = new HostSession(list, List.of("on"))) {
                 assertThat(session.findFirstRun()).isZero();
                 session.joinRun();
-                new ProcessRunner(session)
+                new ProcessRunner(session, CompletableFuture.completedFuture(null))
                     .run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
                 session.finishRun();
               }

@@ -35,8 +35,8 @@ class EarlyEndIT {
     Files.writeString(directory.resolve("overloaded.yaml"), SCENARIO);
     try (PortLease ports = new PortLease()) {
       int basePort = ports.acquirePorts(2 + 3 * 5);
-      try (MarisolProcess nodeHost = startHost("127.0.0.2", basePort);
-          MarisolProcess loadHost = startHost("127.0.0.3", basePort)) {
+      try (MarisolProcess nodeHost = startHost("127.0.0.2", basePort, "on");
+          MarisolProcess loadHost = startHost("127.0.0.3", basePort, "on")) {
         for (MarisolProcess host : List.of(nodeHost, loadHost)) {
           assertThat(host.waitForExit()).as(host.readOutput()).isEqualTo(ExitStatus.INVALID);
         }
@@ -52,12 +52,37 @@ class EarlyEndIT {
     assertThat(directory.resolve("127.0.0.2/result.json")).doesNotExist();
   }
 
-  private MarisolProcess startHost(String address, int basePort) throws Exception {
+  /** The first run is checked while the second starts, which a file in place of its logs ends. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reportsTheFirstRunIfTheSecondCannotStart() throws Exception {
+    Files.writeString(directory.resolve("overloaded.yaml"), SCENARIO);
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(2 + 3 * 5);
+      try (MarisolProcess nodeHost = startHost("127.0.0.2", basePort, "on,off");
+          MarisolProcess loadHost = startHost("127.0.0.3", basePort, "on,off")) {
+        nodeHost.waitForOutput("warming up");
+        Path logs = Files.createDirectories(directory.resolve("127.0.0.2/off/logs"));
+        Files.createDirectory(logs.resolve("gateway-0.log"));
+        for (MarisolProcess host : List.of(nodeHost, loadHost)) {
+          assertThat(host.waitForExit()).as(host.readOutput()).isEqualTo(ExitStatus.INVALID);
+        }
+
+        assertThat(loadHost.readOutput())
+            .containsSubsequence("Controls off", "Controls on: invalid")
+            .contains("gateway-0 ended during start-up")
+            .containsPattern("the run ended early.*limited by .*the capacity of store-0");
+      }
+    }
+    assertThat(directory.resolve("127.0.0.3/result.json")).isNotEmptyFile();
+  }
+
+  private MarisolProcess startHost(String address, int basePort, String controls) throws Exception {
     return new MarisolProcess(
         directory,
         "run",
         directory.resolve("overloaded.yaml").toString(),
-        "--controls=on",
+        "--controls=" + controls,
         "--hosts=127.0.0.2",
         "--load-hosts=127.0.0.3",
         "--bind=" + address,
