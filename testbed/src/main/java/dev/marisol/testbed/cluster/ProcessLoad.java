@@ -46,7 +46,6 @@ final class ProcessLoad implements LoadControl {
   private final List<NodeAddress> gateways;
   private final List<ChildProcess> generators = new ArrayList<>();
   private final Map<Integer, GeneratorEvent.Progress> progressByGenerator = new HashMap<>();
-  private final Map<Integer, Long> skippedCountsByGenerator = new HashMap<>();
 
   private final CompletableFuture<Long> end = new CompletableFuture<>();
   private boolean isBusyPolling;
@@ -136,9 +135,11 @@ final class ProcessLoad implements LoadControl {
     sendCommand(new GeneratorCommand.WarmUp(load), onFinished);
   }
 
-  /** Returns the arrivals that the finished warm-ups of this host have skipped. */
+  /** Returns the arrivals that the warm-ups of this host have skipped. */
   long sumSkippedCounts() {
-    return skippedCountsByGenerator.values().stream().mapToLong(Long::longValue).sum();
+    return progressByGenerator.values().stream()
+        .mapToLong(GeneratorEvent.Progress::skippedCount)
+        .sum();
   }
 
   @Override
@@ -228,9 +229,6 @@ final class ProcessLoad implements LoadControl {
           } else if (event instanceof RiderSample sample) {
             sampleSink.accept(sample);
           } else {
-            if (event instanceof GeneratorEvent.Confirmed confirmed) {
-              skippedCountsByGenerator.put(index, confirmed.skippedCount());
-            }
             generator.confirmLine();
           }
         },

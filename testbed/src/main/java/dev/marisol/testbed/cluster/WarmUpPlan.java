@@ -47,6 +47,18 @@ final class WarmUpPlan {
   /** The CPU time that an average process's compilers may need beyond the steps' first passes. */
   private static final Duration REPEAT_CPU_PER_PROCESS = Duration.ofSeconds(2);
 
+  /** At a high rate, the first passes are longer. */
+  private static final Duration HIGH_RATE_REPEAT_CPU_PER_PROCESS = Duration.ofSeconds(1);
+
+  /**
+   * A chain that skips this share of all its arrivals at the full rate would collapse at the start
+   * of the measured period. One slow host among several skips less.
+   */
+  private static final double SATURATED_SKIPPED_SHARE = 0.35;
+
+  /** How far the repeats of such a chain may exceed the budget. */
+  private static final Duration SATURATED_EXTRA_BUDGET = Duration.ofSeconds(15);
+
   private static final Duration MAX_REPEAT_BUDGET = Duration.ofSeconds(60);
   private static final double MAX_UTILIZATION = 0.75;
   private static final double BUSY_UTILIZATION = 0.5;
@@ -58,6 +70,7 @@ final class WarmUpPlan {
   /** The highest rate of the scenario's profile. */
   private final double requestRate;
 
+  private final boolean isHighRate;
   private final int coreCount;
   private final HostMeter host;
 
@@ -68,17 +81,22 @@ final class WarmUpPlan {
   private long previousNanos;
   private long previousCpuNanos;
   private long previousSkippedCount;
+
+  /** The share of this host's cores that the latest pass used. */
   private double utilization;
+
+  /** The share of the whole chain's arrivals that this host skipped in the latest pass. */
+  private double skippedShare;
 
   /** Creates the plan of a host whose {@code processCount} processes share {@code coreCount}. */
   WarmUpPlan(Scenario scenario, int processCount, int coreCount, HostMeter host) {
     requestRate = scenario.workload().rateProfile().getMaxRate();
     this.coreCount = coreCount;
     this.host = host;
+    isHighRate = requestRate >= MIN_HIGH_RATE;
+    Duration processCpu = isHighRate ? HIGH_RATE_REPEAT_CPU_PER_PROCESS : REPEAT_CPU_PER_PROCESS;
     repeatBudgetNanos =
-        Math.min(
-            MAX_REPEAT_BUDGET.toNanos(),
-            REPEAT_CPU_PER_PROCESS.toNanos() * processCount / coreCount);
+        Math.min(MAX_REPEAT_BUDGET.toNanos(), processCpu.toNanos() * processCount / coreCount);
     previousNanos = host.getTimeNanos();
     previousCpuNanos = host.getCpuNanos();
   }
@@ -109,7 +127,6 @@ final class WarmUpPlan {
   }
 
   List<WarmUpStep> listSteps(ControlSet controls) {
-    boolean isHighRate = requestRate >= MIN_HIGH_RATE;
     // At a high rate the passes also cover the seconds that one C2 thread needs for a gateway.
     Duration pass = isHighRate ? MEDIUM_PASS : SHORT_PASS;
     List<WarmUpStep> steps = new ArrayList<>();
@@ -156,9 +173,8 @@ final class WarmUpPlan {
   }
 
   private boolean isOverloaded(WarmUpLoad load) {
-    double arrivalCount = requestRate * load.rateFactor() * (double) load.durationNanos() / 1e9;
-    boolean hasSkipped = (double) finishPass(load) > MAX_SKIPPED_SHARE * arrivalCount;
-    return (hasSkipped || utilization > MAX_UTILIZATION) && canRepeat(load);
+    finishPass(load);
+    return (skippedShare > MAX_SKIPPED_SHARE || utilization > MAX_UTILIZATION) && canRepeat(load);
   }
 
   /** On a busy host, compiling must not continue into the measured period. */
@@ -167,19 +183,17 @@ final class WarmUpPlan {
     return isOverloaded(load)
         || (utilization > BUSY_UTILIZATION
             && utilization < MIN_SETTLED_RATIO * previousUtilization
-            && canRepeat(load));
+            && canRepeat(load))
+        || (skippedShare > SATURATED_SKIPPED_SHARE
+            && load.durationNanos() <= repeatBudgetNanos + SATURATED_EXTRA_BUDGET.toNanos());
   }
 
   private boolean canRepeat(WarmUpLoad load) {
     return load.durationNanos() <= repeatBudgetNanos;
   }
 
-  /**
-   * Updates {@link #utilization}, and charges a repeat to the budget, whichever host asked for it.
-   *
-   * @return the arrivals that the pass skipped
-   */
-  private long finishPass(WarmUpLoad load) {
+  /** Measures a pass, and charges a repeat to the budget, whichever host asked for it. */
+  private void finishPass(WarmUpLoad load) {
     long nowNanos = host.getTimeNanos();
     long totalCpuNanos = host.getCpuNanos();
     long passNanos = nowNanos - previousNanos;
@@ -190,6 +204,7 @@ final class WarmUpPlan {
     previousCpuNanos = totalCpuNanos;
     long passSkippedCount = host.getSkippedCount() - previousSkippedCount;
     previousSkippedCount += passSkippedCount;
-    return passSkippedCount;
+    double arrivalCount = requestRate * load.rateFactor() * (double) load.durationNanos() / 1e9;
+    skippedShare = (double) passSkippedCount / arrivalCount;
   }
 }

@@ -8,17 +8,15 @@ public sealed interface GeneratorEvent
   /** The generator takes commands. It is the first event. */
   record Ready() implements GeneratorEvent {}
 
-  /**
-   * The oldest unconfirmed {@link GeneratorCommand} is complete.
-   *
-   * @param skippedCount the arrivals that all warm-ups so far have skipped
-   */
-  record Confirmed(long skippedCount) implements GeneratorEvent {}
+  /** The oldest unconfirmed {@link GeneratorCommand} is complete. */
+  record Confirmed() implements GeneratorEvent {}
 
   /**
-   * The generator's totals, sent at a fixed interval.
+   * The generator's totals, sent at a fixed interval and before each confirmation.
    *
    * @param failureCounts the failed attempts on a user's service by status; empty for the chain
+   * @param skippedCount the arrivals skipped by all warm-ups whose arrivals have ended
    */
-  record Progress(LoadCounts counts, Map<String, Long> failureCounts) implements GeneratorEvent {}
+  record Progress(LoadCounts counts, Map<String, Long> failureCounts, long skippedCount)
+      implements GeneratorEvent {}
 }

@@ -195,9 +195,8 @@ public final class GeneratorMain {
                 if (command instanceof GeneratorCommand.ReadBack) {
                   riders.generator.closeHistory(sumCounts().requestCount());
                 }
-                sendEvent(
-                    new GeneratorEvent.Confirmed(
-                        loops.stream().mapToLong(each -> each.skippedCount).sum()));
+                sendProgress();
+                sendEvent(new GeneratorEvent.Confirmed());
               }
             };
         riders.loop.execute(() -> runCommand(riders, command, confirm));
@@ -229,9 +228,15 @@ public final class GeneratorMain {
   private void reportProgress(RiderLoop riders) {
     riders.publishCounts();
     if (riders == loops.get(0)) {
-      sendEvent(new GeneratorEvent.Progress(sumCounts(), sumFailureCounts()));
+      sendProgress();
     }
     riders.loop.schedule(PROGRESS_INTERVAL_NANOS, () -> reportProgress(riders));
+  }
+
+  /** Synchronized, so that no loop sends older totals after those of another. */
+  private synchronized void sendProgress() {
+    long skippedCount = loops.stream().mapToLong(riders -> riders.skippedCount).sum();
+    sendEvent(new GeneratorEvent.Progress(sumCounts(), sumFailureCounts(), skippedCount));
   }
 
   private Map<String, Long> sumFailureCounts() {

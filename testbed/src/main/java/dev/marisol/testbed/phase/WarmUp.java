@@ -52,12 +52,11 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
 
   private CompletableFuture<Void> repeatStep(
       WarmUpStep step, boolean isLast, String key, int pass) {
-    return runPass(step, isLast)
+    String passKey = key + "/" + pass;
+    return runPass(step, isLast, passKey)
         .thenCompose(
             done ->
-                context
-                    .hosts()
-                    .agreeOnMaximum(key + "/" + pass, step.needsRepeat().getAsBoolean() ? 1 : 0))
+                context.hosts().agreeOnMaximum(passKey, step.needsRepeat().getAsBoolean() ? 1 : 0))
         .thenCompose(
             repeat ->
                 repeat == 0 ? Futures.getCompleted() : repeatStep(step, isLast, key, pass + 1));
@@ -67,7 +66,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
    * A generator confirms each pass, and its confirmations are matched in order. The last step's
    * therefore arrives only once no attempt of any pass is open.
    */
-  private CompletableFuture<?> runPass(WarmUpStep step, boolean isLast) {
+  private CompletableFuture<?> runPass(WarmUpStep step, boolean isLast, String key) {
     CompletableFuture<Void> load =
         Futures.call(onDone -> context.load().warmUp(step.load(), onDone));
     if (isLast) {
@@ -75,7 +74,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
     }
     // A host without generators waits too, so that it judges its CPU over the whole pass.
     return Futures.sleep(context.loop(), step.load().durationNanos())
-        .thenCompose(elapsed -> endOverload(step))
+        .thenCompose(elapsed -> endOverload(step, key))
         .thenCompose(
             done ->
                 CompletableFuture.anyOf(
@@ -83,7 +82,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
   }
 
   /** An overload must end with the arrivals, or the retries would sustain it. */
-  private CompletableFuture<Void> endOverload(WarmUpStep step) {
+  private CompletableFuture<Void> endOverload(WarmUpStep step, String key) {
     if (step.load().riders() == WarmUpLoad.Riders.COLLAPSING) {
       // The requests in the sockets and the gateways' retries would fill the queues again.
       // A node applies its commands in order, so none waits for a saturated node's confirmation.
@@ -92,7 +91,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
               failRequests(Tier.GATEWAY),
               failRequests(Tier.BOOKING),
               nodes.expireQueues())
-          .thenCompose(done -> Futures.sleep(context.loop(), OPEN_ATTEMPTS_TIMEOUT.toNanos()));
+          .thenCompose(done -> drain.waitUntilIdle(key + "/drain", nodes::expireQueues));
     }
     return step.slowdownFactor() > 1 ? nodes.emptyQueues() : Futures.getCompleted();
   }

@@ -32,14 +32,14 @@ class WarmUpPlanTest {
   @ParameterizedTest
   @CsvSource({
     // A host of national-release, the machine of million-requests, and a laptop.
-    "1650000, on, 6, 9",
-    "1650000, off, 6, 11",
-    "1000000, off, 14, 13",
+    "1650000, on, 6, 8",
+    "1650000, off, 6, 10",
+    "1000000, off, 14, 11",
     "45000, on, 34, 13"
   })
   void hostThatStaysOverloadedEndsItsStepsInTime(
       int rate, String controls, int processCount, int maxSeconds) {
-    for (FakeHost host : List.of(new FakeHost(1, 0), new FakeHost(0, rate))) {
+    for (FakeHost host : List.of(new FakeHost(1, 0), new FakeHost(0, rate / 4.0))) {
       runSteps(listSteps(rate, controls, processCount, host), host);
 
       assertThat(Duration.ofNanos(host.timeNanos)).isLessThan(Duration.ofSeconds(maxSeconds));
@@ -58,6 +58,15 @@ class WarmUpPlanTest {
     assertThat(durations)
         .containsExactly(
             MILLISECONDS.toNanos(4300), MILLISECONDS.toNanos(8300), MILLISECONDS.toNanos(20_300));
+  }
+
+  @Test
+  void chainThatCannotCarryTheFullRateRepeatsItForFifteenSeconds() {
+    FakeHost host = new FakeHost(0.1, 30_000);
+
+    runSteps(listSteps(45_000, "on", 0, host), host);
+
+    assertThat(host.timeNanos).isEqualTo(MILLISECONDS.toNanos(4300 + 15_000));
   }
 
   @Test

@@ -41,14 +41,14 @@ class WarmUpTest {
   }
 
   @Test
-  void collapseEndsWithFailingRequestsUntilTheNextStep() {
+  void collapseEndsWithFailingRequestsUntilTheChainIsIdle() {
     WarmUpLoad load = new WarmUpLoad(1, SECONDS.toNanos(2), Riders.COLLAPSING);
     CompletableFuture<Void> warmUp =
         startWarmUp(List.of(new WarmUpStep(load, 10, () -> false), STEP), 0);
 
     assertConditionsAt(1900, NodeConditions.ofSlowdown(10));
-    assertConditionsAt(2100, NodeConditions.ofErrors(1));
-    assertConditionsAt(2300, NodeConditions.HEALTHY);
+    assertConditionsAt(2500, NodeConditions.ofErrors(1));
+    assertConditionsAt(2900, NodeConditions.HEALTHY);
     waitForWarmUp(warmUp);
   }
 
