@@ -98,6 +98,11 @@ public final class ScopedEnvironment {
     }
 
     @Override
+    public long getCpuNanos() {
+      return parent.getCpuNanos();
+    }
+
+    @Override
     public boolean isThrottled() {
       return parent.isThrottled();
     }
