@@ -98,11 +98,6 @@ public final class ScopedEnvironment {
     }
 
     @Override
-    public long getCpuNanos() {
-      return parent.getCpuNanos();
-    }
-
-    @Override
     public boolean isThrottled() {
       return parent.isThrottled();
     }

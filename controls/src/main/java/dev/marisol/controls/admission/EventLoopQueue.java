@@ -102,8 +102,6 @@ public final class EventLoopQueue {
   private boolean isCatchingUp;
   private int maxOtherLength = MAX_LENGTH;
 
-  private long lastSliceEndCpuNanos; private double stalledShare;
-  static final double TAU = Double.parseDouble(System.getProperty("tau", "1")) * 1e9;
   private long sliceNanos = SLICE_NANOS;
   private long sliceStartBusyNanos;
   private long lastSliceEndNanos;
@@ -223,8 +221,6 @@ public final class EventLoopQueue {
     long nowNanos = loop.readClock();
     retryTracker.recordTime(nowNanos - lastSliceEndNanos, /* isStanding= */ false);
     firstAttemptTracker.recordTime(nowNanos - lastSliceEndNanos, /* isStanding= */ false);
-    if (TAU > 0) stalledShare *= StrictMath.exp(-(nowNanos - lastSliceEndNanos) / TAU);
-    lastSliceEndCpuNanos = loop.getCpuNanos();
     lastSliceEndNanos = nowNanos;
     loop.executeAfterPoll(iterationTask);
   }
@@ -288,19 +284,6 @@ public final class EventLoopQueue {
     }
     long nowNanos = loop.readClock();
     long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
-    long cpuNanos = loop.getCpuNanos();
-    long wallNanos = elapsedNanos;
-    if (TAU > 0 && loop.getCpuShare() >= 1) {
-      long ranNanos = Math.min(cpuNanos - lastSliceEndCpuNanos, nowNanos - lastSliceEndNanos);
-      long stalledNanos = nowNanos - lastSliceEndNanos - ranNanos;
-      stalledShare *= StrictMath.exp(-ranNanos / TAU);
-      stalledShare = 1 - (1 - stalledShare) * StrictMath.exp(-Math.min(stalledNanos, RATE_WINDOW_NANOS) / TAU);
-      isCatchingUp |= stalledNanos > 15_000_000;
-      elapsedNanos = Math.min(ranNanos, RATE_WINDOW_NANOS);
-    } else {
-      stalledShare = 0;
-    }
-    lastSliceEndCpuNanos = cpuNanos;
     lastSliceEndNanos = nowNanos;
     // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
     // backlog does not.
@@ -312,8 +295,8 @@ public final class EventLoopQueue {
     double decay = StrictMath.exp(-sampleNanos / RATE_WINDOW_NANOS);
     recentNanos = decay * recentNanos + sampleNanos;
     recentTaskCount = decay * recentTaskCount + taskCount;
-    nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount)) / (1 - stalledShare);
-    unreadNanos = isBehind ? unreadNanos + wallNanos : 0;
+    nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
+    unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
     demotedReservedCount = 0;
     if (minTaskCount > 0) {
@@ -327,9 +310,9 @@ public final class EventLoopQueue {
     maxSlotCount = isPaced() ? countPacedSlots() : Long.MAX_VALUE;
     sliceBacklogNanos = getBacklogNanos() + unreadNanos;
     sliceLength = otherTasks.size();
-    retryTracker.recordTime(wallNanos, /* isStanding= */ true);
+    retryTracker.recordTime(elapsedNanos, /* isStanding= */ true);
     retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
-    firstAttemptTracker.recordTime(wallNanos, /* isStanding= */ retrySlotCount <= 0);
+    firstAttemptTracker.recordTime(elapsedNanos, /* isStanding= */ retrySlotCount <= 0);
     slotCount = countSlots(RequestContext.DEFAULT);
   }
 

@@ -17,11 +17,6 @@ public interface LoopState {
   /** Returns the cumulative time that the loop has spent working instead of waiting. */
   long getBusyNanos();
 
-  /** Returns the CPU time of the loop's thread. By default the thread is never descheduled. */
-  default long getCpuNanos() {
-    return readClock();
-  }
-
   /** Returns the number of sockets that the latest poll has read. */
   default int getSocketReadCount() {
     return 0;

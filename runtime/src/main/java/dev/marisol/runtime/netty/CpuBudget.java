@@ -55,7 +55,6 @@ final class CpuBudget {
   /** Two periods of a control group. An overloaded loop under a quota stalls in each period. */
   private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(200);
 
-  static final long SERIES = MILLISECONDS.toNanos(Long.getLong("series", 0)); long seriesStartNanos;
   private final CpuClock cpuClock;
   private final PacingTrial trial = new PacingTrial();
 
@@ -162,9 +161,8 @@ final class CpuBudget {
     double stalledShare = (double) (delayNanos - iterationCpuNanos) / intervalNanos;
     boolean isNearQuota = quotaCores < 1 && usedCores > NEAR_QUOTA_SHARE * quotaCores;
     boolean isExplained = isNearQuota || stalledShare > OVERLOADED_STALLED_SHARE;
-    if (!isRepeated) seriesStartNanos = startNanos;
     if (isRepeated && isExplained == wasExplained) {
-      isConfirmed = isExplained && (isConfirmed || quotaCores < 1 || nowNanos - seriesStartNanos >= SERIES);
+      isConfirmed = isExplained;
     } else if (learnedCores == 1) {
       isConfirmed = false;
     }

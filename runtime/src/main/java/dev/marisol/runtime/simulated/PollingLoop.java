@@ -206,8 +206,8 @@ final class PollingLoop extends SimulatedLoop {
     scheduler.endTask();
   }
 
-  @Override
-  public long getCpuNanos() {
+  /** Returns the CPU time that this loop has used, as a thread's CPU clock does. */
+  private long getCpuNanos() {
     return isExecuting ? cpuOffsetNanos + cpu.getWorkNanos() : cpuOffsetNanos;
   }
 
