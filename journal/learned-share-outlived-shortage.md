@@ -22,6 +22,24 @@ It also helps under a lasting quota, where the learned share is often too low. A
 
 **Cost.** The first stall after 200 ms without one finds a loop that decodes without a bound, so some refusals are late: 3,398 against 1,312 in one run.
 The 110 stored incidents with a CPU limit lose 193,278 requests against 192,920, with the [falling limits](standing-loop-queue.md) and the other changes of that hour. Five of them now keep `shed_latency`, and none newly breaks it,
-but their late failures rise from 236,312 to 250,154. The fix was not run against the tester's real processes.
+but their late failures rise from 236,312 to 250,154.
+
+**Real processes.** One gateway got 30,000 requests/s, and 0.05 cores for 2 s. In three alternating pairs on a busy host, the old build lost 70,130, 79,398 and 167,362 requests, and the new one 68,548, 61,810 and 69,894.
+The old one needed 1, 3 and 5 s to return to 100%, and the new one 1 s each time. The tester's own setup was not repeated.
+
+## Still open: a second of stalls
+
+On 24 virtual machines, a host that stalled for most of a second made its two gateways shed about 40,000 requests, which they could have answered in time. Riders resent them, but the refusals were late, and broke `shed_latency`.
+
+Two changes were built against that, in commit EXPERIMENT. The wait is predicted from CPU time and the share of stalls in the last second, and a learned share counts only after 1 s of stalls. Simulated, one run each:
+
+| change | sheds in 5 runs, each with 4 episodes of 60% to 90% stolen | lost in 6 runs under a lasting undeclared limit | their late failures |
+|---|--:|--:|--:|
+| None | 194,255 | 625,174 | 88,542 |
+| The prediction | 138,800 | 638,888 | 196,895 |
+| Both | 80,038 | 1,072,366 | 1,410,839 |
+
+For its first second, an episode looks exactly like a lasting limit, and a loop that admits everything then needs its small share for requests that have expired. Neither change ended the sheds, so both were reverted.
+`CpuShortageTest.gatewayRefusesNothingDuringStallsWhoseBacklogItCanDrainInTime` is expected to fail.
 
 **Tests.** `CpuShortageTest.gatewayStopsRefusingOnceItsShortageHasEnded` and `CpuBudgetTest.stopsReportingALearnedShareSoonAfterItsLastStall`.

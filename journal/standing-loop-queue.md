@@ -38,7 +38,8 @@ The zone is killed at 3 s and the further gateways at 9 s. Lost requests, as a s
 | [Attempts in three zones](zone-loss.md), and other changes of that hour | 0.14% | 2.32% | 0.61% | 3.2% | 10.9% |
 | The second resend | | 0.03% | 0.13% | 1.15% | |
 
-With all changes, the tester's whole scenario loses 0.07% with one loop. With the default of two loops, its shortened form loses 2 requests.
+With all changes, the tester's whole scenario loses 0.07% with one loop, and nothing with the default of two. The run with one loop recovers, but is reported as invalid:
+with 1.25 times the CPU costs, its fourteen gateways are past their capacity, and it ends `degraded`.
 Uncooperative riders repeat a shed at the same gateway, so only the further loop helps them. Two gateways of a cell then get 2.25 times their healthy load, and the third 1.5 times.
 
 ### More load

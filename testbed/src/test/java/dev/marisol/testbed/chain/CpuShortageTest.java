@@ -219,6 +219,33 @@ class CpuShortageTest {
         .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isOne());
   }
 
+  /** The gateway needs a fifth of a core. See journal/learned-share-outlived-shortage.md. */
+  @Test
+  @ExpectedToFail(
+      value = "A second of stalls cannot be told from the start of a lasting CPU limit",
+      withExceptions = AssertionError.class)
+  void gatewayRefusesNothingDuringStallsWhoseBacklogItCanDrainInTime() throws Exception {
+    StringBuilder yaml =
+        new StringBuilder(
+            """
+            duration: 1s
+            recovery_window: 1s
+            topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+            inventory: {trains: 50, days: 20}
+            workload: {rate: 25000, booking_share: 0.002}
+            faults:
+            """);
+    for (int millis = 2000; millis < 3000; millis += 100) {
+      yaml.append(
+          "  - {at: %dms, type: pause, target: gateway, duration: 85ms}\n".formatted(millis));
+    }
+
+    RunResult result =
+        CheckedSimulation.runAndCheck(yaml.toString(), "on", SimulationHooks.NONE, outputDirectory);
+
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
   private RunResult simulateChain(int seed, String keys) throws Exception {
     String yaml =
         """
