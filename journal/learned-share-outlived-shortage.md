@@ -31,7 +31,7 @@ The old one needed 1, 3 and 5 s to return to 100%, and the new one 1 s each time
 
 On 24 virtual machines, a host that stalled for most of a second made its two gateways shed about 40,000 requests, which they could have answered in time. Riders resent them, but the refusals were late, and broke `shed_latency`.
 
-Two changes were built against that, in commit EXPERIMENT. The wait is predicted from CPU time and the share of stalls in the last second, and a learned share counts only after 1 s of stalls. Simulated, one run each:
+Two changes were built against that, in commit eebc588f. The wait is predicted from CPU time and the share of stalls in the last second, and a learned share counts only after 1 s of stalls. Simulated, one run each:
 
 | change | sheds in 5 runs, each with 4 episodes of 60% to 90% stolen | lost in 6 runs under a lasting undeclared limit | their late failures |
 |---|--:|--:|--:|
