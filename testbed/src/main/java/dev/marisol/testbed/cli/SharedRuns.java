@@ -1,5 +1,7 @@
 package dev.marisol.testbed.cli;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
@@ -14,18 +16,24 @@ import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Makes this host's share of a command's runs, from the one that the other hosts are in. After each
- * run, one host checks it and writes the report, and all learn its exit status.
+ * run, one host checks it and writes the report, and all learn its exit status. The check of a run
+ * of the chain overlaps the start of the next one's processes, unless a host was lost.
  */
 final class SharedRuns {
+  /** A host that fails between two runs is not detected as lost, so this wait needs a bound. */
+  private static final Duration DEFERRED_REPORT_TIMEOUT = Duration.ofMinutes(2);
+
   private final HostList hosts;
   private final List<PlannedRun> runs;
   private final LockedDirectory directory;
@@ -35,7 +43,9 @@ final class SharedRuns {
   /** The runs that this host has checked. */
   private final Map<PlannedRun, RunResult> resultsByRun = new LinkedHashMap<>();
 
-  private int exitStatus = ExitStatus.EXPECTED;
+  /** Of the runs so far. It is pending while their report is deferred. */
+  private CompletableFuture<Integer> exitStatus =
+      CompletableFuture.completedFuture(ExitStatus.EXPECTED);
 
   SharedRuns(
       HostList hosts,
@@ -72,50 +82,50 @@ final class SharedRuns {
         directory.archiveRuns(names, inputFiles);
       }
       OutputDirectory.writeScenario(directory.getPath(), scenario);
-      ProcessRunner runner = new ProcessRunner(session);
-      try {
-        for (int index = firstIndex; index < runs.size(); index++) {
-          if (!executeRun(session, runner, check, index)) {
+      // The check of the previous run may still need this host's record.
+      check.offerRun(firstIndex - 1);
+      for (int index = firstIndex; index < runs.size(); index++) {
+        try {
+          if (!executeRun(session, check, index)) {
             break;
           }
+        } catch (IOException failure) {
+          return reportFailure(session, failure);
         }
-      } catch (IOException failure) {
-        return reportFailure(failure);
-      } finally {
-        runner.cancelPreparedRun();
       }
     }
-    return exitStatus;
+    return exitStatus.join();
   }
 
   /** Returns whether a further run follows. */
-  private boolean executeRun(
-      HostSession session, ProcessRunner runner, SharedCheck check, int runIndex)
+  private boolean executeRun(HostSession session, SharedCheck check, int runIndex)
       throws IOException, InterruptedException {
     PlannedRun run = runs.get(runIndex);
     out.printf("%n%s%n", run.getTitle());
     session.joinRun();
+    ProcessRunner runner = new ProcessRunner(session, exitStatus);
     run.execute(runner, directory.getPath(), new ProgressPrinter(out));
     // As on one host, a service whose fault may not have been removed gets no further one.
     boolean isLast = runIndex == runs.size() - 1 || runner.mayHaveLeftFault();
     out.println("  checking");
     check.offerRun(runIndex);
-    if (!isLast) {
-      prepareRun(session, runner, runs.get(runIndex + 1));
-    }
     HostSession.Report report =
         session.agreeOnReport(
             () ->
                 isCutOff(session, hosts.localIndex())
                     ? ExitStatus.INVALID
-                    : reportRuns(check, runIndex, isLast));
-    exitStatus = report.exitStatus();
+                    : startReport(session, check, runIndex, isLast));
+    boolean isDeferred = report.exitStatus() == HostSession.Report.DEFERRED;
+    exitStatus =
+        isDeferred
+            ? check.fetchExitStatus(runIndex, report.host())
+            : CompletableFuture.completedFuture(report.exitStatus());
     if (isCutOff(session, report.host())) {
       err.println("marisol: this host is cut off from every generator host, and so has no verdict");
-    } else if (report.host() != hosts.localIndex()) {
+    } else if (report.host() != hosts.localIndex() && !isDeferred) {
       out.printf(
           "  The report is on %s; exit status %d.%n",
-          hosts.describeHost(report.host()), exitStatus);
+          hosts.describeHost(report.host()), report.exitStatus());
     }
     if (isLast) {
       session.skipRemainingRuns();
@@ -124,37 +134,48 @@ final class SharedRuns {
     return !isLast;
   }
 
-  /**
-   * Starts the processes of {@code run} during the check of the previous one, which leaves the
-   * hosts with nodes idle. A service must first be reset. See journal/start-up-time.md.
-   */
-  private void prepareRun(HostSession session, ProcessRunner runner, PlannedRun run)
-      throws IOException, InterruptedException {
-    Path runDirectory = directory.getPath().resolve(run.directoryName());
-    // A host that has rejoined may have an earlier command's run there, which must not be deleted.
-    if (run.scenario().service() == null
-        && session.waitUntilStopped()
-        && Files.notExists(runDirectory)) {
-      runner.prepareRun(run.scenario(), run.controls(), runDirectory);
-    }
-  }
-
   /** A host without generators reports only once every generator host is lost. */
   private boolean isCutOff(HostSession session, int reporter) {
     return !hosts.runsGenerators(reporter) && session.isInMinority();
   }
 
   /**
-   * Checks the run at {@code lastIndex}, and the earlier ones that another host checked. The files
-   * are written after each run, since a signal may end the next.
+   * Checks the run at {@code lastIndex}, and the earlier ones that another host checked. Returns
+   * their exit status, or {@link HostSession.Report#DEFERRED}.
    */
-  private int reportRuns(SharedCheck check, int lastIndex, boolean endsSeries) {
+  private int startReport(
+      HostSession session, SharedCheck check, int lastIndex, boolean endsSeries) {
+    int earlierStatus = exitStatus.getNow(ExitStatus.INVALID);
     try {
-      for (int index = 0; index <= lastIndex; index++) {
+      for (int index = 0; index < lastIndex; index++) {
         PlannedRun run = runs.get(index);
         if (!resultsByRun.containsKey(run)) {
           check.checkRun(index).ifPresent(result -> addResult(run, result));
         }
+      }
+      PlannedRun run = runs.get(lastIndex);
+      Optional<SharedCheck.CollectedRun> collected =
+          resultsByRun.containsKey(run) ? Optional.empty() : check.collectLogs(lastIndex);
+      if (endsSeries || run.scenario().service() != null || session.hasLostHost()) {
+        return finishReport(run, collected, endsSeries, earlierStatus);
+      }
+      check.reportInBackground(
+          lastIndex, () -> finishReport(run, collected, /* endsSeries= */ false, earlierStatus));
+      return HostSession.Report.DEFERRED;
+    } catch (IOException failure) {
+      return reportFailedCheck(failure, earlierStatus);
+    }
+  }
+
+  /** The files are written after each run, since a signal may end the next. */
+  private int finishReport(
+      PlannedRun run,
+      Optional<SharedCheck.CollectedRun> collected,
+      boolean endsSeries,
+      int earlierStatus) {
+    try {
+      if (collected.isPresent()) {
+        addResult(run, collected.get().finishCheck());
       }
       if (!endsSeries) {
         publishResults(new PrintWriter(Writer.nullWriter()));
@@ -162,9 +183,13 @@ final class SharedRuns {
       }
       return publishResults(out);
     } catch (IOException failure) {
-      err.println("marisol: " + failure.getMessage());
-      return ExitStatus.combine(exitStatus, ExitStatus.INVALID);
+      return reportFailedCheck(failure, earlierStatus);
     }
+  }
+
+  private int reportFailedCheck(IOException failure, int earlierStatus) {
+    err.println("marisol: " + failure.getMessage());
+    return ExitStatus.combine(earlierStatus, ExitStatus.INVALID);
   }
 
   private void addResult(PlannedRun run, RunResult result) {
@@ -173,12 +198,19 @@ final class SharedRuns {
   }
 
   /** The runs before one that could not be made keep their verdicts. */
-  private int reportFailure(IOException failure) throws IOException {
+  private int reportFailure(HostSession session, IOException failure)
+      throws IOException, InterruptedException {
     err.println("marisol: " + failure.getMessage());
+    int earlierStatus =
+        exitStatus
+            .completeOnTimeout(ExitStatus.INVALID, DEFERRED_REPORT_TIMEOUT.toSeconds(), SECONDS)
+            .join();
+    // The other hosts may not have fetched that status yet.
+    session.waitUntilSent();
     if (!resultsByRun.isEmpty()) {
       publishResults(out);
     }
-    return ExitStatus.combine(exitStatus, ExitStatus.INVALID);
+    return ExitStatus.combine(earlierStatus, ExitStatus.INVALID);
   }
 
   private int publishResults(PrintWriter summary) throws IOException {

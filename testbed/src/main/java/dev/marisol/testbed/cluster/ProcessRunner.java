@@ -1,15 +1,22 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.checker.events.ChainModel;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLogWriter;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
+import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
+import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.phase.RunEndedException;
 import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.phase.RunSequence;
@@ -34,100 +41,95 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on real processes: all of them, or this host's share of several hosts. */
 public final class ProcessRunner implements ChainRunner {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
+
   /** A host that is silent for this long, beyond the longest declared fault, is lost. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration LOG_SYNC_INTERVAL = Duration.ofSeconds(1);
 
   private final @Nullable HostSession session;
+  private final CompletableFuture<?> previousCheck;
   private boolean hasRunService;
   private boolean mayHaveLeftFault;
-  private @Nullable RunProcesses nextRunProcesses;
 
   /** Creates a runner that puts every process on this host, on loopback. */
   public ProcessRunner() {
     session = null;
+    previousCheck = Futures.getCompleted();
   }
 
-  /** Creates the runner of the runs that {@code session} joins. */
-  public ProcessRunner(HostSession session) {
+  /**
+   * Creates the runner of the run that {@code session} has joined. It starts its processes, and
+   * then waits for {@code previousCheck}, which would take CPU from the warm-up.
+   */
+  public ProcessRunner(HostSession session, CompletableFuture<?> previousCheck) {
     this.session = session;
+    this.previousCheck = previousCheck;
   }
 
   @Override
   public void run(
       Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
-    try (RunProcesses processes =
-        nextRunProcesses != null
-            ? nextRunProcesses
-            : createProcesses(scenario, controls, runDirectory)) {
-      nextRunProcesses = null;
+    try (PortLease ports = new PortLease()) {
+      ClusterLayout layout =
+          session == null
+              ? ClusterLayout.createLocal(scenario.topology(), ports)
+              : ClusterLayout.createDistributed(
+                  scenario.topology(),
+                  session.getHosts(),
+                  session.getHosts().deriveRunToken(controls, scenario.yaml()));
+      RunDescription description =
+          RunDescriptions.describeRun(
+              scenario,
+              controls,
+              false,
+              layout.hostCount(),
+              ProcessLoad.countGenerators(scenario, controls, layout));
       long startNanos =
           session == null
               ? 0
               : session.findOriginNanos().stream()
                   .map(origin -> Math.max(1, System.nanoTime() - origin))
                   .sum();
-      EventLogWriter log = processes.openLog(session == null ? 0 : session.getRunId(), startNanos);
-      Run run =
-          new Run(
-              scenario,
-              controls,
-              runDirectory,
-              listener,
-              processes.getLayout(),
-              processes.getGroup(),
-              processes,
-              new AtomicBoolean());
-      try {
-        if (session != null) {
-          run.runWithHosts(session, log);
-        } else if (scenario.service() != null) {
-          runService(run, log);
-        } else {
-          run.runChain(HostGroup.SINGLE_HOST, repairs -> {});
+      try (EventLogWriter log =
+              new EventLogWriter(
+                  runDirectory,
+                  session == null ? 0 : session.getRunId(),
+                  layout.hostIndex(),
+                  startNanos,
+                  description);
+          ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
+        Run run =
+            new Run(
+                scenario,
+                controls,
+                runDirectory,
+                listener,
+                layout,
+                group,
+                ports,
+                previousCheck,
+                new AtomicBoolean());
+        try {
+          if (session != null) {
+            run.runWithHosts(session, log);
+          } else if (scenario.service() != null) {
+            runService(run, log);
+          } else {
+            run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
+          }
+        } catch (IOException failure) {
+          mayHaveLeftFault = run.hasStartedServiceFault().get();
+          handleFailure(failure, run, startNanos > 0, log);
         }
-      } catch (IOException failure) {
-        mayHaveLeftFault = run.hasStartedServiceFault().get();
-        handleFailure(failure, run, startNanos > 0, log);
       }
     }
-  }
-
-  /**
-   * Starts the processes of a chain's run, and returns at once. The next call must be {@link #run}
-   * with the same arguments, or {@link #cancelPreparedRun}. No host may still have a process of the
-   * previous run, since both use the same ports.
-   */
-  public void prepareRun(Scenario scenario, ControlSet controls, Path runDirectory) {
-    try {
-      nextRunProcesses = createProcesses(scenario, controls, runDirectory);
-      var unused = nextRunProcesses.startChain(/* isRejoining= */ false);
-    } catch (IOException failure) {
-      // The previous run must still get its verdict. The run repeats this step, and reports it.
-    }
-  }
-
-  /** Ends the processes of a prepared run that was not made, and deletes its directory. */
-  public void cancelPreparedRun() throws IOException, InterruptedException {
-    RunProcesses processes = nextRunProcesses;
-    nextRunProcesses = null;
-    if (processes != null) {
-      processes.close();
-      PathUtils.deleteDirectory(processes.getDirectory());
-    }
-  }
-
-  private RunProcesses createProcesses(Scenario scenario, ControlSet controls, Path runDirectory)
-      throws IOException {
-    return new RunProcesses(
-        scenario, controls, runDirectory, session == null ? null : session.getHosts());
   }
 
   /** Returns whether a run of a user's service has failed after the start of a fault. */
@@ -180,7 +182,8 @@ public final class ProcessRunner implements ChainRunner {
       ProgressListener listener,
       ClusterLayout layout,
       ProcessGroup group,
-      RunProcesses processes,
+      PortLease ports,
+      CompletableFuture<?> previousCheck,
       AtomicBoolean hasStartedServiceFault) {
 
     void runWithHosts(HostSession session, EventLogWriter log)
@@ -191,6 +194,7 @@ public final class ProcessRunner implements ChainRunner {
               .map(Fault::duration)
               .max(Comparator.naturalOrder())
               .orElse(Duration.ZERO);
+      boolean emptyDisks = new NodeDisks(directory).isEmpty();
       group.runBlocking(() -> syncLog(log), () -> {});
       try (NetworkHostGroup hosts =
           new NetworkHostGroup(
@@ -200,7 +204,7 @@ public final class ProcessRunner implements ChainRunner {
               scenario.service() == null ? layout.hostsByNode() : List.of())) {
         var unused =
             hosts
-                .monitorHosts(SILENCE_TIMEOUT.plus(longestDeclaredFault), processes.hadEmptyDisks())
+                .monitorHosts(SILENCE_TIMEOUT.plus(longestDeclaredFault), emptyDisks)
                 .whenComplete((never, loss) -> group.fail(loss));
         if (scenario.service() != null) {
           runService(hosts, /* followsAnotherRun= */ session.getRunIndex() > 0);
@@ -209,7 +213,7 @@ public final class ProcessRunner implements ChainRunner {
         group
             .getLoop()
             .execute(() -> hosts.copySamples(scenario.topology().getFirstIndex(Tier.STORE)));
-        runChain(hosts, hosts::shareRepairs);
+        runChain(hosts, session.getHosts(), hosts::shareRepairs);
       }
     }
 
@@ -221,15 +225,37 @@ public final class ProcessRunner implements ChainRunner {
       }
     }
 
-    void runChain(HostGroup hosts, Consumer<RepairCoordinator> repairSharer)
+    void runChain(
+        HostGroup hosts, @Nullable HostList hostList, Consumer<RepairCoordinator> repairSharer)
         throws IOException, InterruptedException {
-      RunProcesses.Chain chain = processes.startChain(hosts.findOriginNanos().isPresent());
-      ProcessCluster cluster = chain.cluster();
-      ProcessLoad load = chain.load();
-      repairSharer.accept(chain.repairs());
-      listener.onPhase(RunProcesses.describeStart(cluster));
-      Duration startupTime = group.runOnLoop(chain::startupTime);
-      cluster.writeClusterFile();
+      RestoredRepairs restored =
+          RestoredRepairs.restoreRepairs(directory, scenario, layout, hostList);
+      try (ProcessCluster cluster =
+          new ProcessCluster(group, scenario, controls, layout, directory)) {
+        RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
+        repairSharer.accept(repairs);
+        group.getLoop().execute(repairs::resumeLearners);
+        runCluster(cluster, hosts, repairs);
+      }
+    }
+
+    private void describeChain(CachePreload preload, RunRecorder recorder) {
+      ChainModel model = ChainModels.describeProcesses(scenario, controls, preload);
+      recorder.runAtStart(
+          () -> recorder.recordEvent(time -> new Event.ChainDescribed(time, model)));
+    }
+
+    private void runCluster(ProcessCluster cluster, HostGroup hosts, RepairCoordinator repairs)
+        throws IOException, InterruptedException {
+      ProcessLoad load = new ProcessLoad(group, scenario, layout);
+      boolean isRejoining = hosts.findOriginNanos().isPresent();
+      if (!isRejoining && layout.hostIndex() == layout.firstGeneratorHost()) {
+        group
+            .getLoop()
+            .execute(
+                () -> cluster.samplePreload(sample -> describeChain(sample, group.getRecorder())));
+      }
+      Duration startupTime = startProcesses(cluster, load, isRejoining);
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
       if (layout.runsGenerators()) {
         RunWatchdog watchdog = new RunWatchdog(scenario, context, group::fail);
@@ -240,7 +266,7 @@ public final class ProcessRunner implements ChainRunner {
           WarmUpPlan.createForHost(scenario, group, load).listSteps(controls);
       runSequence(
           context,
-          new ChainUnderTest(scenario, controls, context, cluster, chain.repairs(), warmUpSteps),
+          new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),
           cluster::getPids);
       JsonFiles.replaceFile(
           directory.resolve("footprint-" + layout.hostIndex() + ".json"),
@@ -288,10 +314,33 @@ public final class ProcessRunner implements ChainRunner {
         ResourceSampler sampler = new ResourceSampler(group, pidsByNode);
         context.recorder().runAtStart(() -> group.runBlocking(sampler::runSampling, () -> {}));
       }
+      group.runOnLoop(() -> previousCheck);
       RunSequence sequence = new RunSequence(scenario, controls, context, listener);
       group.runOnLoop(
           () ->
               context.hosts().waitForHosts("started").thenCompose(started -> sequence.run(system)));
+    }
+
+    /** A runner that rejoins starts no generator, since its history could not be completed. */
+    private Duration startProcesses(ProcessCluster cluster, ProcessLoad load, boolean isRejoining)
+        throws IOException, InterruptedException {
+      String description = "starting " + cluster.listLocalNodes().size() + " nodes";
+      listener.onPhase(description);
+      long startNanos = System.nanoTime();
+      group.runOnLoop(
+          () ->
+              Futures.limitTime(
+                  group.getLoop(),
+                  STARTUP_TIMEOUT,
+                  description,
+                  isRejoining
+                      ? cluster.rejoinNodes()
+                      : CompletableFuture.allOf(
+                          load.startGenerators(scenario, controls, directory),
+                          cluster.startNodes(false))));
+      Duration startupTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      cluster.writeClusterFile();
+      return startupTime;
     }
   }
 }

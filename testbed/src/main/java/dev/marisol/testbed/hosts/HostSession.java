@@ -120,15 +120,6 @@ public final class HostSession implements AutoCloseable {
     }
   }
 
-  /**
-   * Waits until every host has ended the processes of the current run, or is lost. Returns whether
-   * none is lost.
-   */
-  public boolean waitUntilStopped() throws IOException, InterruptedException {
-    var unused = agreeOnMaximum("stopped", 0);
-    return loop.callAndWait(protocol::countLostHosts) == 0;
-  }
-
   /** Returns whether this host has lost half of all hosts or more in the current run. */
   public boolean isInMinority() {
     return 2 * loop.callAndWait(protocol::countLostHosts) >= hosts.names().size();

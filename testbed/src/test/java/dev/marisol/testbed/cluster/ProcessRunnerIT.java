@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -74,22 +75,6 @@ class ProcessRunnerIT {
     assertThat(result.faults()).hasSize(2);
   }
 
-  @Test
-  void preparedRunStartsItsNodesAtOnceAndLeavesNothingIfItIsCancelled() throws Exception {
-    Path runDirectory = directory.resolve("on");
-    ProcessRunner runner = new ProcessRunner();
-    try {
-      runner.prepareRun(createScenario("h2c"), ControlSet.ON, runDirectory);
-      while (!Files.exists(runDirectory.resolve("data/store-0-0/raft.log"))) {
-        Thread.sleep(50);
-      }
-    } finally {
-      runner.cancelPreparedRun();
-    }
-
-    assertThat(runDirectory).doesNotExist();
-  }
-
   private List<Path> runOnThreeHosts(Scenario scenario) throws Exception {
     List<String> names = Collections.nCopies(3, LOOPBACK);
     List<Path> shares = new ArrayList<>();
@@ -105,12 +90,9 @@ class ProcessRunnerIT {
             () -> {
               try (HostSession session = new HostSession(list, List.of("on"))) {
                 assertThat(session.findFirstRun()).isZero();
-                ProcessRunner runner = new ProcessRunner(session);
-                if (list.localIndex() > 0) {
-                  runner.prepareRun(scenario, ControlSet.ON, share);
-                }
                 session.joinRun();
-                runner.run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
+                new ProcessRunner(session, CompletableFuture.completedFuture(null))
+                    .run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
                 session.finishRun();
               }
               return share;
