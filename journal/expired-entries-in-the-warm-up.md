@@ -22,6 +22,9 @@ A slice has one node of each tier at 103,500 requests/s, on four cores of a busy
 
 No run of either build lost a request, so the slice shows less work and not less loss. What is still compiled is the code of bookings and polls, which runs too rarely to reach C2's threshold in any short warm-up.
 
+On several machines the first seconds had a second cause, [lookups that went to the store too](store-load-with-stalls.md). With both changes, a run on 24 machines still lost 404 bookings in its first 2.6 s.
+One leader's host lost half of its CPU throughout that run. In the first 2 s that leader shed about 10,000 queries, and the other three under 150 each.
+
 | option, not built | why not |
 |---|---|
 | A short TTL during the warm-up | A change of settings replaces the booking service, and a control must not know the shadow trains |

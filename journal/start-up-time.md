@@ -35,7 +35,15 @@ Times are of three alternating pairs unless stated, on shared cores.
 
 The sampled states are the same as before. Their hashes agreed for all cache nodes and one host of `national-release`, and for all nodes of `million-requests`. The last change gives some keys to another generator, on which no arrival depends.
 
-The first three changes took the starts on 24 machines to 8.6 and 7.1 s, and the preloads to 2.2 and 1.9 s.
+The first three changes took the starts on 24 machines to 8.6 and 7.1 s, and the preloads to 2.2 and 1.9 s. With the others, on other machines, the launch took 3.3 s, the starts 5.9 and 5.0 s, and the preloads 2.2 and 1.8 s. Each is one run.
+
+## Starting during the previous check
+
+On 24 machines a check took 7.6 s, in which the hosts with nodes were 97% idle and the load hosts 71%. Two ways to overlap it with the next start were built at the same time, and they hide the same seconds.
+
+The product [finishes the check in the background](after-the-measured-period.md#overlap). The other way is the commit "Try to start the next run's processes before the check". It starts the processes early, and leaves the hosts' agreements in their order.
+So a reporter that is lost still has a successor: a host that was killed during the check left the finished run's verdict. But it must end the processes and delete their directory if the next run cannot be joined.
+The two were not compared on real machines. The first had already landed, so it stayed.
 
 ## Tried or considered
 
@@ -52,6 +60,7 @@ I first wrote a compact JSON form of the preload, and then found that the nodes'
 ## What stands in the way
 
 On those machines a generator's JVM touches its heap of 650 MiB on one thread before it runs. That took 2 to 3.5 s in the first run, where the hypervisor must supply each page, and 1.3 s in the second. Loading classes and drawing the journeys in progress then take 2 s more.
+The preload is mostly the nodes' own work: restoring up to a million counts or half a million rows, a full collection, three barriers and the 200 ms of notice before time zero.
 
 ## Tests
 

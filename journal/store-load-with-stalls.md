@@ -49,6 +49,11 @@ lost 202 requests each, against 233 before (95% interval of the change: -98 to +
 A stalled *store* now makes the difference negative. Its leader then has a backlog, and `deferred-expiry` serves expired entries without a refresh, as it does in any overload.
 With 10% of such pauses, of 5 to 80 ms, on a third of all tiers, the store is 75.0% busy with controls on and 77.9% with them off. Before, the two errors partly cancelled, at 79.5%.
 
+On 24 machines, the next pair had the store 67.7% busy with controls on, and 69% to 70% with them off. One leader's host lost 3.8 of 8 cores, and controls off collapsed there after 10 s, so that run was invalid.
+The demand agreed: 95,900 queries/s arrived with controls on, and 94,000 in the healthy seconds with them off. But the store shed 7,400/s of the former, and served 88,400. By that count the difference is 4 points.
+
+Repeating a skipped refresh once the store has room would close this gap. It was not built, since no rider needs those queries, and they would take a store's capacity just after each stall.
+
 ## Test
 
 `SteadyStartTest.stallsLeaveTheStoreAsBusyWithControlsAsWithout`. It failed with 64.0% against 60.2%.
