@@ -16,8 +16,6 @@ final class CacheRead<K, V> extends OnceCallback<CacheLookup<V>> {
   /** The longest that a caller waits for a refresh while it could have the expired entry. */
   private static final long MAX_REFRESH_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final int MAX_REFRESH_REPEAT_COUNT = 6;
-
   /** Allows for a variation in a replica's lag between two loads. */
   private static final long REPLICA_WAIT_MARGIN_NANOS = MILLISECONDS.toNanos(10);
 
@@ -246,9 +244,6 @@ final class CacheRead<K, V> extends OnceCallback<CacheLookup<V>> {
       boolean isStarted =
           (!isAwaited || shared.filler().isIdle(key))
               && shared.filler().tryRefresh(key, shared.contexts().detach(callerContext), this);
-      if (!isStarted && isAwaited && !shared.filler().isIdle(key)) {
-        repeatRefresh(MAX_REFRESH_REPEAT_COUNT);
-      }
       if (!isStarted || !isAwaited) {
         serveExpired();
         return;
@@ -274,7 +269,6 @@ final class CacheRead<K, V> extends OnceCallback<CacheLookup<V>> {
         return;
       }
       if (!shared.filler().mayMeanAbsence(failure)) {
-        repeatRefresh(MAX_REFRESH_REPEAT_COUNT);
         serveExpired();
       } else if (tryFinish()) {
         try {
@@ -283,37 +277,6 @@ final class CacheRead<K, V> extends OnceCallback<CacheLookup<V>> {
           CacheRead.this.onFailure(failure);
         }
       }
-    }
-
-    /** Starts the skipped refresh once the source has room, unless that takes too long. */
-    private void repeatRefresh(int remainingCount) {
-      if (remainingCount == 0) {
-        return;
-      }
-      shared
-          .scheduler()
-          .schedule(
-              MAX_REFRESH_WAIT_NANOS,
-              () -> {
-                if (!shared.filler().isIdle(key)) {
-                  repeatRefresh(remainingCount - 1);
-                  return;
-                }
-                shared
-                    .filler()
-                    .tryRefresh(
-                        key,
-                        shared.contexts().detach(RequestContext.DEFAULT),
-                        new CacheCallback<>() {
-                          @Override
-                          public void onValue(CacheEntry<V> entry) {}
-
-                          @Override
-                          public void onFailure(Throwable failure) {
-                            repeatRefresh(remainingCount - 1);
-                          }
-                        });
-              });
     }
 
     private void serveExpired() {
