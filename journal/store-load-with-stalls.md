@@ -52,8 +52,16 @@ With 10% of such pauses, of 5 to 80 ms, on a third of all tiers, the store is 75
 On 24 machines, the next pair had the store 67.7% busy with controls on, and 69% to 70% with them off. One leader's host lost 3.8 of 8 cores, and controls off collapsed there after 10 s, so that run was invalid.
 The demand agreed: 95,900 queries/s arrived with controls on, and 94,000 in the healthy seconds with them off. But the store shed 7,400/s of the former, and served 88,400. By that count the difference is 4 points.
 
-Repeating a skipped refresh once the store has room would close this gap. It was not built, since no rider needs those queries, and they would take a store's capacity just after each stall.
+The commit "Try to repeat a skipped refresh once the source has room" tries it again every 100 ms, six times at most. That closes the gap in the simulation.
+
+| pauses on a third of all tiers | controls off | on | on, with repeats |
+|---|--:|--:|--:|
+| 10% of the time | 77.9% | 75.0% | 76.8% |
+| 20% | 78.4% | 73.5% | 76.9% |
+
+On 60 of the incidents above it changed neither the lost requests (212 each) nor the bookings (5.0 and 5.1), but 76 were lost late instead of 73. It was reverted. No rider needs those queries, and they come just after each stall, when a leader sheds bookings.
+It also needs one timer for each key in place of each read, and has not run on real processes or through the reference scenarios.
 
 ## Test
 
-`SteadyStartTest.stallsLeaveTheStoreAsBusyWithControlsAsWithout`. It failed with 64.0% against 60.2%.
+`SteadyStartTest.stallsLeaveTheStoreAsBusyWithControlsAsWithout`. It failed with 64.0% against 60.2%. `stallsOfTheStoreLeaveItAsBusyWithControlsAsWithout` is expected to fail.

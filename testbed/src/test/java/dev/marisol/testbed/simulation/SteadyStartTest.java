@@ -67,16 +67,28 @@ class SteadyStartTest {
         .isBetween(0.24, 0.25);
   }
 
-  /** The nodes are stopped for a third of the time, as on a machine with much steal time. */
   @ParameterizedTest
   @ValueSource(strings = {"cache-1", "booking-0"})
   void stallsLeaveTheStoreAsBusyWithControlsAsWithout(String node) throws Exception {
+    assertStoreEquallyBusyWithStalls(node);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Controls on skip the refreshes of expired entries while a stalled store catches up",
+      withExceptions = AssertionError.class)
+  void stallsOfTheStoreLeaveItAsBusyWithControlsAsWithout() throws Exception {
+    assertStoreEquallyBusyWithStalls("store");
+  }
+
+  /** Stops {@code target} for a third of the time, as on a machine with much steal time. */
+  private void assertStoreEquallyBusyWithStalls(String target) throws Exception {
     String pauses =
         IntStream.range(0, 40)
             .mapToObj(
                 index ->
                     "{at: %dms, type: pause, target: %s, duration: %dms}"
-                        .formatted(1000 + 270 * index, node, 40 + index % 5 * 25))
+                        .formatted(1000 + 270 * index, target, 40 + index % 5 * 25))
             .collect(Collectors.joining(", ", "faults=[", "]"));
     Scenario scenario =
         SmallScenarios.shrink(
