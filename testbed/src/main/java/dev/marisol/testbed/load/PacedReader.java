@@ -23,7 +23,7 @@ import java.util.List;
  */
 final class PacedReader {
   private static final long RESULT_TIMEOUT_NANOS = SECONDS.toNanos(15);
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+  static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
 
   /**

@@ -90,6 +90,7 @@ final class ReadBackPhase {
   private static Duration getTargetLatency(Scenario scenario) {
     return Collections.min(
             List.of(
+                Duration.ofNanos(PacedReader.TIMEOUT_NANOS),
                 scenario.rider().calls().timeout(),
                 scenario.gateway().calls().timeout(),
                 scenario.booking().calls().timeout()))

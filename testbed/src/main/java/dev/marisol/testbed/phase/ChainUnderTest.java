@@ -191,15 +191,16 @@ public final class ChainUnderTest implements SystemUnderTest {
   }
 
   /**
-   * Every rider has finished, so no caller waits for a request that is still queued. The retries of
-   * refused requests fill the queues again, so these are expired until they stay empty.
+   * Every rider has finished, so no caller waits for a request that is still queued or in a socket.
+   * The retries of refused requests fill the queues again, so these are expired until they stay
+   * empty. A node applies its commands in order, so none waits for a saturated node.
    */
   private CompletableFuture<?> drainQueues() {
     autoscalers.forEach(Autoscaler::stop);
-    return nodes
-        .expireQueues()
+    return CompletableFuture.allOf(nodes.shedRiderRequests(), nodes.expireQueues())
+        .thenCompose(done -> drain.waitUntilIdle("drain", nodes::expireQueues))
         .thenCompose(done -> nodes.speedUpStages())
-        .thenCompose(done -> drain.waitUntilIdle("drain", nodes::expireQueues));
+        .thenCompose(done -> context.hosts().waitForHosts("drained"));
   }
 
   private IntStream listNodesWithOldDisk() {

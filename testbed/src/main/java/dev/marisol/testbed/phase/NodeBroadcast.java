@@ -26,6 +26,20 @@ record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isR
     return setSlowdown(DRAIN_SLOWDOWN_FACTOR);
   }
 
+  /**
+   * Speeds every stage up, and makes gateways and booking nodes shed each further rider request
+   * until their conditions are set again. Change feeds and health checks go on.
+   */
+  CompletableFuture<Void> shedRiderRequests() {
+    NodeConditions fast = NodeConditions.ofSlowdown(DRAIN_SLOWDOWN_FACTOR);
+    NodeConditions shedding = fast.combineWith(NodeConditions.ofThrottle(0));
+    return commandNodes(
+        IntStream.range(0, topology.countSlots()),
+        (node, onDone) ->
+            cluster.setConditions(
+                node, node < topology.getFirstIndex(Tier.CACHE) ? shedding : fast, onDone));
+  }
+
   /** Refuses what gateways and booking nodes have queued, and speeds every stage up. */
   CompletableFuture<Void> emptyQueues() {
     return speedUpStages()
