@@ -16,19 +16,21 @@ Unless a row says otherwise, the times below are from two to four cores of a mac
 The [tail](load-tail.md) waits for every journey that began in the measured period. But in a steady stream of journeys, older ones take every step in the final 10 s, under the very conditions
 that the verdict is about. That is a life table: the chance to lose a journey is at most the sum over its requests of (lost there) / (answered there).
 
-- **The generator** stops waiting for a population if each request of its journey was answered 100 times since the final period began and failures are at most 1% of that, or if nine in ten requests failed.
+- **The generator** stops waiting for a population if each request of its journey was answered 100 times since the final period began and failures are at most 1% of that, or if 99% of the requests failed.
   It ends the open journeys as `CENSORED`, for which the history is now at version 7.
 - **The checker** does not rely on that decision. It counts its own sample over all histories, and takes the share (lost journeys) / (answers to the rarest request) of the censored ones as lost, or all if a request has under 50 answers.
-  So a generator that stops too early can make a verdict worse, and never better than the sample supports. `lost_journeys` counts only real losses, and the censored ones are `journeys_in_progress`.
+  So a generator that stops too early can make a verdict worse, and never better than the sample supports. The censored ones are `journeys_in_progress`, or `lost_journeys` if the share is 1.
 - The tail still waits if a rider got a ticket for the waiting room, if `max_lost_journeys` needs the exact count, or if the sample could hold a journey that began before the trigger ended.
 - It also waits for journeys of up to 10 s, and for a user's service. At first it did not, and `ServiceLogAgreementTest` found 52 lost journeys where the service's own log had 246 that never ordered.
 
-A model tester found two mistakes in the first version.
+A model tester found four mistakes in the first versions.
 
 | how it showed | cause | fix |
 |---|---|---|
 | A rate that still rose gave `recovered`, where the whole tail gave `degraded` with 6,616 lost journeys | The sampled bookings were those of earlier, fewer journeys. The stream was assumed to be steady, and nothing tested it | The profile must be constant since the earliest sampled start. A stream that refills after an outage has the same flaw, so all requests must also have equal counts, within five standard deviations |
 | 8 `lost_journeys`, although no rider could give up | A journey whose latest request had failed was lost, even if its refresh was due | It is censored too |
+| A total outage lost 46 journeys and ranked above one dead shard, with 1,249 | Only the second run waited. The first left thousands in progress that had no chance | They are lost if the estimate loses all. So that this is nearly exact, the generator needs 99% failures, not 90% |
+| The healthy run sold 2,467 seats and the degraded one 3,759 | The seats of the tail counted, and only the second had one | With populations, only bookings of the measured period count. `finished_journeys` still depends on the tail, and the manual says so |
 
 The false verdict that the tail fixed, 4% of the requests lost in a journey of ten, fails the generator's test of 1%, so its tail is as long as before. With censored journeys the checker also finds such a run `degraded`.
 
@@ -40,7 +42,7 @@ The false verdict that the tail fixed, 4% of the requests lost in a journey of t
 | Shorten the 4 s of a collapse | They are the four attempts of the last measured request, and a late answer changes the result |
 
 `national-release` simulated at 48,600 requests/s, one generator's share: **30.4 s became 0.03 s with controls on, and 11.0 s became 4.0 s with controls off**, with the same verdicts.
-The cost: `finished_journeys` no longer includes the last 30 s of starts, a collapse's `lost_journeys` lacks the starts of its last seconds, which had a refresh left, and a relapse within 30 s after the run is no longer seen by accident.
+The cost: `finished_journeys` no longer includes the last 30 s of starts, and a relapse within 30 s after the run is no longer seen by accident.
 
 ## The drain: refused requests came back
 
@@ -49,9 +51,13 @@ The replicas served their million too, in 4 s. The drain now also refuses the re
 
 A simulated collapse behind a pool of one slot: 110.6 s became 11.0 s, read-back included (`FinalStepsTest`).
 
+`million-requests` still took 10.6 to 12.7 s, since much of its backlog is in sockets and in the gateways' pool slots. Gateways and booking nodes now also shed every rider request until the chain is idle. Failing all requests was
+rejected: that fails the polls of the change feed too, which never end, and the drain could not tell them from a backlog. A slice of one node per tier at 40,000 requests/s, alternately, has no such backlog: 1.7, 1.9 and 1.9 s before, and 1.3 and 1.7 s after. The gain at full size was not measured.
+
 ## The read-back: the window was the limit
 
 It read 128,000 bookings a second with 1,408 open, at 11 ms each. The leaders used half a core and the machine was 20% busy. The window now grows to eight times its size while a read takes under a fifth of the shortest timeout.
+At first that left out the reader's own timeout, and a model tester's chain with timeouts of 10 s took 38 s instead of 21 s.
 
 210,539 bookings of one shard on real processes, from the read-back's start to the report, alternately: 26.2, 30.0 and 27.1 s before; 8.1, 10.1 and 8.1 s after. About 2 s of each is the check.
 
@@ -122,5 +128,6 @@ Two threads that each decode it and run half of the checks would save at most a 
 ## Equal results
 
 `result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, `million-requests` (520 million attempts, now 125 CPU seconds), and the run with 400 faults.
+The one exception came later and is deliberate: `seats_sold` of a run with populations and a tail, which no release has.
 
 **Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, two of `LoadGeneratorTest`, `EarlyEndIT.reportsTheFirstRunIfTheSecondCannotStart`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.

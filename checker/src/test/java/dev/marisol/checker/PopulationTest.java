@@ -174,6 +174,7 @@ class PopulationTest extends RunTest {
     assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(Verdict.DEGRADED);
     assertThat(result.countJourneys()).isEqualTo(2000);
     assertThat(result.countLostJourneys()).isEqualTo(150);
+    assertThat(result.countSeatsSold()).as("only the measured period's").isEqualTo(1250);
     assertThat(result.loss().lostRequests()).isZero();
     assertThat(result.populations().get(PEOPLE).seatsSold()).isEqualTo(result.countSeatsSold());
   }
@@ -242,6 +243,8 @@ class PopulationTest extends RunTest {
     RunResult result = checkJourneys((start, time, booking) -> Reply.ANSWER);
 
     assertThat(result.verdict()).isEqualTo(Verdict.DEGRADED);
+    assertThat(result.countLostJourneys()).isEqualTo(59);
+    assertThat(result.populations().get(PEOPLE).journeysInProgress()).isZero();
   }
 
   @Test

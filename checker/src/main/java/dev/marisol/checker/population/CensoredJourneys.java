@@ -61,13 +61,16 @@ final class CensoredJourneys {
 
   /** Returns by their start the censored journeys that are taken to succeed. */
   BinnedCounter estimateSuccesses() {
+    return starts.multiply(estimateSuccessShare());
+  }
+
+  double estimateSuccessShare() {
     long minAnswerCount =
         answerCountsByRequest.size() < requestCount
             ? 0
             : answerCountsByRequest.values().longStream().min().orElse(0);
-    return starts.multiply(
-        minAnswerCount < MIN_ANSWER_COUNT
-            ? 0
-            : Math.max(0, 1 - (double) lostCount / (double) minAnswerCount));
+    return minAnswerCount < MIN_ANSWER_COUNT
+        ? 0
+        : Math.max(0, 1 - (double) lostCount / (double) minAnswerCount);
   }
 }

@@ -7,6 +7,7 @@ import dev.marisol.checker.summary.SummaryMerger;
 import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.RequestCounts;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class JourneyCounts {
   private final long[] countsByFirstStep;
   private final long[] countsByLatestStep;
   private final long[] lostCountsByStep;
+  private final long[] censoredCountsByStep;
   private long soldOutCount;
   private long inProgressCount;
   private long lostWaitingCount;
@@ -42,6 +44,7 @@ public final class JourneyCounts {
     countsByFirstStep = new long[stepCount];
     countsByLatestStep = new long[stepCount];
     lostCountsByStep = new long[stepCount];
+    censoredCountsByStep = new long[stepCount];
   }
 
   void addJourney(OpenJourney journey, Result result, long endNanos) {
@@ -71,7 +74,8 @@ public final class JourneyCounts {
         lostCountsByStep[journey.latestStep]++;
         lostWaitingCount += journey.isWaiting() ? 1 : 0;
       }
-      case IN_PROGRESS, CENSORED -> inProgressCount++;
+      case IN_PROGRESS -> inProgressCount++;
+      case CENSORED -> censoredCountsByStep[journey.latestStep]++;
     }
   }
 
@@ -84,6 +88,7 @@ public final class JourneyCounts {
     merger.addCounts(countsByFirstStep);
     merger.addCounts(countsByLatestStep);
     merger.addCounts(lostCountsByStep);
+    merger.addCounts(censoredCountsByStep);
     soldOutCount = merger.addCount(soldOutCount);
     inProgressCount = merger.addCount(inProgressCount);
     lostWaitingCount = merger.addCount(lostWaitingCount);
@@ -118,11 +123,16 @@ public final class JourneyCounts {
   }
 
   long countLostAt(int stepIndex) {
-    return lostCountsByStep[stepIndex];
+    return lostCountsByStep[stepIndex] + (losesCensored() ? censoredCountsByStep[stepIndex] : 0);
   }
 
   long countLost() {
-    return Arrays.stream(lostCountsByStep).sum();
+    return IntStream.range(0, lostCountsByStep.length).mapToLong(this::countLostAt).sum();
+  }
+
+  /** Censored journeys are in progress, unless the estimate leaves none of them a chance. */
+  private boolean losesCensored() {
+    return censored.estimateSuccessShare() == 0;
   }
 
   long countFinished() {
@@ -134,7 +144,7 @@ public final class JourneyCounts {
   }
 
   long getInProgressCount() {
-    return inProgressCount;
+    return inProgressCount + (losesCensored() ? 0 : Arrays.stream(censoredCountsByStep).sum());
   }
 
   long countWaited() {

@@ -52,7 +52,7 @@ public final class PopulationTraffic {
     }
   }
 
-  /** Counts the first answer to a booking, also to one in the tail of the load. */
+  /** Counts the first answer to a booking of the measured period. */
   void addBookingAnswer(Outcome outcome) {
     acknowledgedSeatCount += outcome == Outcome.BOOKED ? 1 : 0;
   }

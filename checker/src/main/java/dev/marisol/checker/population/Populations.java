@@ -104,10 +104,12 @@ public final class Populations {
       return;
     }
     Outcome outcome = attempt.outcome();
-    if (booking && outcome.isAnswer()) {
+    // The length of the tail differs between runs, so its seats would spoil their comparison.
+    boolean isMeasuredBooking = booking && attempt.arrivalNanos() < tailStartNanos;
+    if (isMeasuredBooking && outcome.isAnswer()) {
       populationsByUnknownBooking.remove(attempt.requestId());
       populations.get(sender.population()).addBookingAnswer(outcome);
-    } else if (booking && !outcome.isDefiniteRefusal()) {
+    } else if (isMeasuredBooking && !outcome.isDefiniteRefusal()) {
       populationsByUnknownBooking.put(attempt.requestId(), sender.population());
     }
     // The journey may have ended while this attempt was open.

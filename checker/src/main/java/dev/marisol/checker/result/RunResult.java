@@ -1,5 +1,7 @@
 package dev.marisol.checker.result;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
@@ -116,9 +118,12 @@ public record RunResult(
 
   /** Returns the seats that bookings hold, or null for a user's service or an incomplete record. */
   public @Nullable Long countSeatsSold() {
-    return run.isExternalService() || !loss.complete()
-        ? null
-        : safety.acknowledgedBookings() + safety.unknownSaved();
+    if (run.isExternalService() || !loss.complete()) {
+      return null;
+    }
+    return populations.isEmpty()
+        ? safety.acknowledgedBookings() + safety.unknownSaved()
+        : populations.stream().mapToLong(each -> requireNonNull(each.seatsSold())).sum();
   }
 
   public boolean violatesSafety() {

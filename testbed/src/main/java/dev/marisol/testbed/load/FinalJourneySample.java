@@ -27,7 +27,7 @@ final class FinalJourneySample {
   private static final double MAX_DEVIATION_COUNT = 5;
 
   /** Journeys fail if there are this many failures for each answer. */
-  private static final int MIN_FAILURES_PER_ANSWER = 9;
+  private static final int MIN_FAILURES_PER_ANSWER = 99;
 
   private static final class Second {
     /** By the index of the request within the journey. */

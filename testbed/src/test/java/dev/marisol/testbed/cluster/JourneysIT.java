@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.PopulationResult;
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
@@ -41,8 +42,10 @@ class JourneysIT {
   @Test
   void startsTheJourneysOfTheSimulationAndSellsTheirSeats(
       @TempDir Path realDirectory, @TempDir Path simulatedDirectory) throws Exception {
-    List<PopulationResult> real = runAndCheck(new ProcessRunner(), realDirectory);
-    List<PopulationResult> simulated = runAndCheck(new SimulatedRunner(), simulatedDirectory);
+    RunResult result = runAndCheck(new ProcessRunner(), realDirectory);
+    List<PopulationResult> real = result.populations();
+    List<PopulationResult> simulated =
+        runAndCheck(new SimulatedRunner(), simulatedDirectory).populations();
 
     PopulationResult people = real.get(0);
     assertThat(people.journeyCount()).isEqualTo(simulated.get(0).journeyCount());
@@ -50,13 +53,14 @@ class JourneysIT {
     assertThat(people.finishedJourneys())
         .isGreaterThan(250)
         .isCloseTo(simulated.get(0).finishedJourneys(), withinPercentage(15));
-    assertThat(people.seatsSold()).isGreaterThanOrEqualTo(people.finishedJourneys());
+    assertThat(result.safety().acknowledgedBookings())
+        .isGreaterThanOrEqualTo(people.finishedJourneys());
+    assertThat(people.seatsSold()).isPositive();
     assertThat(real.get(1).requestCount()).isEqualTo(simulated.get(1).requestCount());
   }
 
-  private static List<PopulationResult> runAndCheck(ChainRunner runner, Path directory)
-      throws Exception {
+  private static RunResult runAndCheck(ChainRunner runner, Path directory) throws Exception {
     runner.run(SCENARIO, ControlSet.ON, directory, ProgressListener.SILENT);
-    return RunChecker.checkRun(List.of(directory)).populations();
+    return RunChecker.checkRun(List.of(directory));
   }
 }

@@ -19,8 +19,8 @@ class FinalJourneySampleTest {
     "1000, 750, 0, 0, false",
     "1000, 1000, 11, 0, false",
     "1000, 1000, 0, 1, false",
-    "100, 0, 900, 0, true",
-    "100, 0, 899, 0, false",
+    "10, 0, 990, 0, true",
+    "10, 0, 989, 0, false",
     "0, 0, 99, 0, false",
     "0, 0, 1000, 1, false"
   })
