@@ -254,11 +254,9 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
       if (roundIndex == loop.getRoundIndex()) {
         return false;
       }
-      long delayNanos =
-          current.hasRemoteHost() && current.isServer()
-              ? pacer.getReplyDelayNanos(
-                  nowNanos, replyCredit > 0, MAX_REPLY_WAIT_ROUNDS * loop.getMaxRoundNanos())
-              : pacer.getDelayNanos(nowNanos, 0);
+      boolean awaitsRead = current.hasRemoteHost() && current.isServer() && replyCredit == 0;
+      long minIntervalNanos = awaitsRead ? MAX_REPLY_WAIT_ROUNDS * loop.getMaxRoundNanos() : 0;
+      long delayNanos = pacer.getDelayNanos(nowNanos, minIntervalNanos);
       if (delayNanos > 0) {
         scheduleFlush(nowNanos, delayNanos);
         return false;

@@ -80,19 +80,6 @@ public final class WritePacer {
   }
 
   /**
-   * Returns how long a server's next write must wait. Its client keeps the same interval, so a
-   * write that answers a read may follow sooner, and any other waits for the next read. Otherwise a
-   * call would wait at both ends.
-   *
-   * @param hasCredit whether a read has not been answered
-   * @param minNanos the least interval without credit
-   */
-  long getReplyDelayNanos(long nowNanos, boolean hasCredit, long minNanos) {
-    long waitNanos = hasCredit ? intervalNanos / 2 : Math.max(minNanos, 2 * intervalNanos);
-    return Math.max(0, writtenNanos + waitNanos - nowNanos);
-  }
-
-  /**
    * Records a write that is about to start, and updates the interval at most every 20 ms.
    *
    * @return the interval for the remote end's {@link #adoptInterval}, or {@link #NO_RISE}
