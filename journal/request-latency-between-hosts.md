@@ -82,9 +82,40 @@ Three alternating pairs at 7,650 requests/s on a connection, with one loop:
 |---|--:|--:|--:|--:|--:|--:|
 | Quiet | 9.6, 9.8, 9.6 | 5.9, 6.1, 6.4 | 44, 45, 45 | 46, 47, 48 | 0.07 | 0.18 to 0.19 |
 | Stalls of 10 ms, 20% | 19.4, 19.7, 19.7 | 13.5, 13.8, 14.8 | 109, 109, 114 | 98, 99, 102 | 0.04 | 0.08 to 0.09 |
-| Controls off, quiet, one pair | 25.8 | 23.7 | 49 | 51 | 0.07 | 0.14 |
+| Controls off, quiet, one pair | 23.6 | 20.7 | 43 | 43 | 0.07 | 0.13 |
+| Controls off, stalls of 10 ms, 25% | 54.6 | 38.0, 41.2 | 150 | 120, 127 | 0.04 | 0.06 to 0.07 |
 
-The riders' packets are twice those that the load host sent. Controls off gain little, since each of their reads crosses two more hops of 4 ms.
+The riders' packets are twice those that the load host sent. Quiet, controls off gain little, since each of their reads crosses two more hops of 4 ms. Their generator did not spin, and their quiet run had the rejected rule below,
+which acts only under congestion.
+
+Their booking node needed the full size's workers for each request/s. With an eighth of them it could hold a request for only 11 ms, and any stalls collapsed both versions. At full size that time is 91 ms.
+
+## At full size
+
+One pair on 24 machines, before the trigger, with other changes too. The generators spun.
+
+| | median | p99 | packets per request |
+|---|--:|--:|--:|
+| Controls on: 0.5.0; now | 20; **6.3 ms** | 230; 128 ms | 0.10 to 0.12; 0.23 |
+| Controls off | 55; 45 ms | 253; 274 ms | About 0.24 now |
+
+The median with controls on was 8.3 ms in that run's final period. An earlier cluster took 17.4 ms. It had the rounds, but halved edge caches, no polls at 0.25 ms, and other machines with more steal time.
+Those causes were not separated. The run with controls off collapsed before its trigger.
+
+The sockets of two hosts were sampled. With controls off, a load host's connections wrote 193 times a second, where their rounds allow about 225, so the pacer hardly delayed them. A node host with heavy steal time
+had smoothed round trips of 60 to 67 ms on all its connections, against a shortest of 1 ms. The pacer then kept 30 ms, which is its rule. It cannot tell such a delay from a queue of packets.
+
+## Rejected: a shorter interval for replies
+
+While the pacer has an interval, both ends keep it, so a call waits twice. The commit "Try to let a server that has read write after half its interval" removed the second wait, and was reverted.
+
+| median, ms | without | with |
+|---|--:|--:|
+| Controls on, stalls for 20% of the time | 12.6, 12.2 | 12.5, 12.3 |
+| Controls on, 35% | 24.7 | 22.6 |
+| Controls off, 25% | 38.0, 41.2 | 38.6, 37.3 |
+
+That is within the noise, except perhaps under the heaviest stalls. On three hosts shaped to 500 packets/s it lost 11,710 requests, against 7,364 without it and 8,639 before the rounds (one run each).
 
 ## Costs
 
