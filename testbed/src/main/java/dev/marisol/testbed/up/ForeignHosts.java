@@ -63,10 +63,6 @@ final class ForeignHosts {
                     .formatted(localHost, entry.getKey(), entry.getValue().decision().shard()));
   }
 
-  Set<Integer> listHosts() {
-    return Set.copyOf(contradictionsByHost.keySet());
-  }
-
   private long countLaterRestores() {
     return contradictionsByHost.values().stream()
         .filter(other -> other.decision().hasLaterRestore())

@@ -562,15 +562,8 @@ final class NetworkedHosts implements OtherHosts {
         Math.max(
             membership.countHosts(),
             membership.getHosts().originalCount() + report.addedHosts().size());
-    Set<Integer> activeHosts =
-        IntStream.range(0, hostCount)
-            .filter(host -> !report.repairs().locations().isRetired(host))
-            .boxed()
-            .collect(Collectors.toSet());
-    RestoreQuorum quorum = new RestoreQuorum(hosts, activeHosts, hostCount);
-    return hasMarks()
-        ? quorum.overridesMarks()
-        : quorum.admitsNewHost(layout.hostIndex(), foreignHosts.listHosts());
+    RestoreQuorum quorum = new RestoreQuorum(hosts, hostCount);
+    return hasMarks() ? quorum.overridesMarks() : quorum.admitsNewHost();
   }
 
   /** Every report enters here. One that is not accepted counts as no reply. */

@@ -1,7 +1,6 @@
 package dev.marisol.testbed.up;
 
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The hosts that share one restore, under which a shard has already run. That restore may be a
@@ -9,26 +8,19 @@ import java.util.stream.Stream;
  * only with a quorum.
  *
  * @param hosts those that share the restore, without this host
- * @param activeHosts those that are not retired, as far as {@code hosts} know
  * @param hostCount the hosts of the chain, including this one
  */
-record RestoreQuorum(Set<Integer> hosts, Set<Integer> activeHosts, int hostCount) {
+record RestoreQuorum(Set<Integer> hosts, int hostCount) {
   /** Returns whether a host with marks of its own gives them up. */
   boolean overridesMarks() {
     return 2 * hosts.size() > hostCount;
   }
 
   /**
-   * Returns whether {@code localHost}, which has no marks, takes the restore. It does not count
-   * among the hosts. Retired hosts may be stopped for good, so all active ones suffice too, unless
-   * that is a single one.
-   *
-   * @param foreignHosts those that have replied with any history that {@code localHost} lacks
+   * Returns whether a host without marks takes the restore. It does not count among the hosts.
+   * Retired hosts do, since a copy cannot know that the chain has undone a retirement.
    */
-  boolean admitsNewHost(int localHost, Set<Integer> foreignHosts) {
-    return 2 * hosts.size() > hostCount - 1
-        || (hosts.size() > 1
-            && Stream.concat(activeHosts.stream(), foreignHosts.stream())
-                .allMatch(host -> host == localHost || hosts.contains(host)));
+  boolean admitsNewHost() {
+    return 2 * hosts.size() > hostCount - 1;
   }
 }
