@@ -74,6 +74,21 @@ The three without a further machine lost 19 to 29 requests to sheds in the first
 
 A shorter delay at the leader was not tried: 0.8 s is the round trip of the slowest links that it must tolerate.
 
+## Results
+
+On 24 machines, with the first two changes and two loops per gateway, the zone cost 3,111 requests and 317 bookings, and the further machine 3,516 requests and no booking. That is one run.
+Each is 0.003% to 0.004% of a minute's requests. `shed_latency` failed, also before the fault, on hosts with steal time.
+
+All four changes together, on the stored incidents 8100300 to 8100419:
+
+| | before | after |
+|---|--:|--:|
+| Lost requests | 158,549 | 157,736 |
+| Lost bookings | 4,430 | 4,406 |
+| Late failures | 34,696 | 30,625 |
+
+No incident broke a further promise, and one no longer breaks `shed_latency`. The worst lost 100 more requests, and another 39 more bookings.
+
 ## Wrong guesses
 
 | guess | finding |
@@ -84,7 +99,7 @@ A shorter delay at the leader was not tried: 0.8 s is the round trip of the slow
 | Lost feed relays make the caches stale | No lost request ended as `stale`. Two of a cell's four relays remain |
 | The store cannot refill a third of the caches | It is full for 7 s, but that loses no request |
 
-Real processes in network namespaces did show the 6 s. Their four cores ran short for a second, and one gateway then shed half of its requests for 3 s while its loop was 20% to 30% busy.
+Real processes in network namespaces did show the 6 s. Their four cores ran short for a second, and one gateway then shed half of its requests for 3 s while its loop was 20% to 30% busy. See [learned-share-outlived-shortage.md](learned-share-outlived-shortage.md).
 
 ## Left
 

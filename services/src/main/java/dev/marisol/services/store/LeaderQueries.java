@@ -392,11 +392,15 @@ final class LeaderQueries {
       sendReply(redirect == null ? refusal : redirect);
     }
 
-    /** Without CPU, the replication loop is a queue like any other. A slow disk is not. */
+    /**
+     * Without CPU, the replication loop is a queue like any other. A slow disk is not, and neither
+     * are stalls: bookings that fit one request wait for one round, however long that takes.
+     */
     boolean exceedsReplicationQueue() {
       return request instanceof BookSeat
           && controls.get().refusesLateQueries()
           && observations.isLagging()
+          && pendingBookings.size() > Leader.MAX_ENTRIES_PER_REQUEST
           && commitLatency.predictDrainNanos()
               > MAX_REPLICATION_QUEUE_SHARE * (double) deadline.getRemainingNanos();
     }

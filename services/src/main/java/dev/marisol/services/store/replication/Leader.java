@@ -10,6 +10,9 @@ public interface Leader {
   /** The most bookings that a caller may have in progress. */
   int MAX_PENDING_BOOKINGS = 4096;
 
+  /** The most log entries that one request to a follower carries, and that share its sync. */
+  int MAX_ENTRIES_PER_REQUEST = ReplicationCodec.MAX_BATCH_SIZE / 2;
+
   /** A request, and the receiver of its result. */
   interface Booking {
     BookSeat getRequest();

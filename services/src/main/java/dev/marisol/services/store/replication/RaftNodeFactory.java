@@ -50,7 +50,7 @@ final class RaftNodeFactory {
     RaftConfig config =
         RaftConfig.newBuilder()
             .setCommitCountToTakeSnapshot(snapshotInterval)
-            .setAppendEntriesRequestBatchSize(ReplicationCodec.MAX_BATCH_SIZE / 2)
+            .setAppendEntriesRequestBatchSize(Leader.MAX_ENTRIES_PER_REQUEST)
             .setMaxPendingLogEntryCount(MAX_PENDING_ENTRIES)
             .setTransferSnapshotsFromFollowersEnabled(false)
             .build();
