@@ -72,6 +72,18 @@ The refusal is at its estimated roofline, and the profile of an answer is flat, 
 Three alternating pairs of real runs could not confirm the gain in goodput. Two loops shared a core with two busy processes, at up to about 2.5 times their capacity, while the host's speed varied twofold. At the highest load, the old build answered
 104,000, 55,000 and 120,000 requests/s, and the new one 85,000 and 131,000; its third run was invalid. The time in the gateway fell from 82 to 361 ms to between 60 and 77 ms. A real queue was already bounded by its length, which the simulation does not scale.
 
+`benchmarks/gateway-load.sh`, changed to take a retry count, gave one gateway a core and only edge hits. Its closed loop answered about 500,000 a second. Thousands of timely answers per second, in alternating runs of 5 s on a busy host:
+
+| load | before | now, with all other changes of that day | the same without the falling limits |
+|---|--:|--:|--:|
+| 1.5 times the closed loop | 627, 643, 728 | 1,162, 474, 628 | |
+| The same with three immediate retries | 296, 539, 38 | 463, 389, 395 | |
+| 3 times | 808, 1,101, 1,123 | 326, 339, 581 | |
+| 1,400,000 a second | 389, 640, 1,312, 1,033 | 620, 530, 755, 943 | 770, 597, 773, 583 |
+
+The third row suggests a loss at the highest loads. The last shows that the falling limits do not cause it, and that one build varies threefold. It was not traced; the shorter warm-up is a suspect, since the compiler shares the gateway's core here.
+At 3 times with retries, over 5 million attempts a second, both builds collapse: they answered 90,000 and 4,000 a second, and in the other four runs the load program's buffer overflowed.
+
 ## Costs
 
 - A surge of 1 to 2 s, which a long queue nearly absorbs, loses 8% to 11% more: 4,080 against 3,668, and 7,840 against 7,040.
