@@ -17,6 +17,8 @@ At 667,000/s the warm-up survived, but a generator fell 927 ms behind in the col
 
 The first two went in together, with cheaper nodes, so their gains are not known apart. The next run at 1,000,000/s on a quiet host had a warm-up of 15 s and a valid collapse.
 
+[bounded-warm-up.md](bounded-warm-up.md) has since changed the passes, the repeats and the collapse.
+
 ## The other phases
 
 32 EPYC vCPUs. "Before" is the range of three runs of 0.4.0. "After" is two single runs on a host whose neighbours were busy.

@@ -42,7 +42,7 @@ final class WarmUpPlan {
   private static final double COLLAPSE_SLOWDOWN = 10;
 
   /** With the default timeouts, the pools and then the sockets are full for half of this time. */
-  private static final Duration COLLAPSE_DURATION = Duration.ofMillis(2500);
+  private static final Duration COLLAPSE_DURATION = Duration.ofSeconds(3);
 
   /** The CPU time that an average process's compilers may need beyond the steps' first passes. */
   private static final Duration REPEAT_CPU_PER_PROCESS = Duration.ofSeconds(2);

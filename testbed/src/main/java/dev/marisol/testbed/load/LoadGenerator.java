@@ -38,8 +38,11 @@ public final class LoadGenerator {
   /** Shorter than the time for which a request waits for the polls of the nodes. */
   private static final long EXPIRING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
 
-  /** Longer than a healthy reply takes, and short enough for all retries within a second. */
-  private static final long COLLAPSING_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+  /**
+   * Short enough for three retries within a warm-up's collapse, and long enough that the tables of
+   * open attempts grow to about the size of a real one.
+   */
+  private static final long COLLAPSING_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
   // A bounded warm-up has this many open requests, plus the arrivals of this time.
   private static final int MIN_OPEN_REQUEST_LIMIT = 64;

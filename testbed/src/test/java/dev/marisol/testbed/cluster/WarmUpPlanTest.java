@@ -33,8 +33,8 @@ class WarmUpPlanTest {
   @CsvSource({
     // A host of national-release, the machine of million-requests, and a laptop.
     "1650000, on, 6, 8",
-    "1650000, off, 6, 10",
-    "1000000, off, 14, 11",
+    "1650000, off, 6, 11",
+    "1000000, off, 14, 12",
     "45000, on, 34, 13"
   })
   void hostThatStaysOverloadedEndsItsStepsInTime(
