@@ -79,7 +79,15 @@ A shorter delay at the leader was not tried: 0.8 s is the round trip of the slow
 On 24 machines, with the first two changes and two loops per gateway, the zone cost 3,111 requests and 317 bookings, and the further machine 3,516 requests and no booking. That is one run.
 Each is 0.003% to 0.004% of a minute's requests. `shed_latency` failed, also before the fault, on hosts with steal time.
 
-All four changes together, on the stored incidents 8100300 to 8100419:
+With all changes, and those of [the loops](standing-loop-queue.md), one run each:
+
+| | lost requests | lost bookings | `shed_latency` |
+|---|--:|--:|---|
+| Four simulated cells; a zone and then a machine are killed | 0 of 5.2 million | 0 | Passes |
+| The same chain; a zone with a leader is cut off for 16 s | 47 of 2.9 million | 0 | Passes |
+| Real processes in four network namespaces, 36,000 requests/s; a zone with the leader goes silent | 66 of 1.5 million | 0 | Fails, from 0.2 s on, before the fault |
+
+The four changes alone, on the stored incidents 8100300 to 8100419:
 
 | | before | after |
 |---|--:|--:|
