@@ -37,7 +37,7 @@ C2's profile is flat: register allocation has 35%, optimization 31% and parsing 
 | **The collapse lasts 3 s** with a rider timeout of 750 ms, not 5 or 11 s with the real one | 2 or 8 s. The same paths run | The heaps grow further in the measured collapse, and with journeys so do the generators' tables |
 | **The collapse ends by failing every request** at the gateways and booking nodes until the chain is idle | The 8 s of backlog | About 1 s of waiting for samples |
 | The step whose riders time out lasts 1 s, not 3, and the last one at the full rate 1.5 s | 3.5 s with controls on | |
-| **Less inlining,** except in gateways | Half of C2's time, above | Loops of booking nodes, cache nodes and generators cost 0 to 6% more, side by side in one run |
+| **Less inlining,** except in gateways | Half of C2's time, above | Loops of booking nodes, cache nodes and generators cost 0 to 6% more, side by side in two runs. Replicas were not compared |
 
 Controls get the same kinds of step as before, in the same order, and less of the one with timeouts. A collapse is still for controls off alone.
 
@@ -77,6 +77,8 @@ the first two of them with steal time. The scenario has 8 gateways in order to [
 
 **The third run was invalid.** Its lag came as the open attempts peaked, and affected 60,000 requests, about a second of one generator. A timeout of 200 ms grows the tables of open attempts to a fifth of their real size, and I guess that their doubling was the cause.
 The collapse now has 750 ms and lasts 3 s. That was run only on the slice: lags of 48, 48 and 42 ms, and a fourth run that 44% of steal time made invalid before its fault.
+
+`cache-restart` at scale 0.4 on 11 nodes and 5 busy cores warmed up in 9.4, 8.9 and 6.8 s with controls on, against 13.2, 10.3 and 9.3 s. No run lost a request, and the first seconds' p99 was 17 to 19 ms in all.
 
 On 24 hosts, `national-release` warmed up in 10.0 s with controls on and 13.1 s with controls off. That is one run, from before the collapse's drain and the smaller budget.
 
