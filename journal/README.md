@@ -45,6 +45,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Millions of keys made a run invalid](key-tables-stalled-generator.md)
 - [The memory of long-lived nodes](node-memory.md)
 - [A run near a million requests/s did not finish](overloaded-run-ends-late.md)
+- [The time after the measured period](after-the-measured-period.md)
+- [A warm-up with a time limit](bounded-warm-up.md)
+- [The warm-up never met an expired entry](expired-entries-in-the-warm-up.md)
+- [A generator lags on a machine with steal time](generator-under-steal-time.md)
+- [The latency of a request between hosts](request-latency-between-hosts.md)
+- [The time before the warm-up, and the preload](start-up-time.md)
+- [Where the time of `national-release` goes](time-of-national-release.md)
 
 ## Admission and shedding in the chain
 
@@ -68,6 +75,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Bookings with short timeouts stayed refused](store-short-deadlines.md)
 - [A switch of the controls failed bookings on a healthy chain](switch-failed-bookings.md)
 - [Wake-ups used up a CPU quota](wake-ups-used-the-cpu-quota.md)
+- [The advertised capacity counted the keys of lost booking nodes twice](capacity-counted-lost-nodes.md)
+- [A learned CPU share outlived its shortage](learned-share-outlived-shortage.md)
+- [A standing queue kept gateways overloaded](standing-loop-queue.md)
 
 ## Retries, failover and the bound on store attempts
 
@@ -81,6 +91,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A wrong prediction of the rate broke the bound on store attempts](repaying-the-bound-with-refusals.md)
 - [Round robin loaded some booking nodes more than others](round-robin-was-uneven.md)
 - [Latency that every alternative shares](shared-latency.md)
+- [The first seconds after a zone is lost](zone-loss.md)
 
 ## The chain's caches
 
@@ -91,6 +102,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A restored shard under running upper tiers](restored-shard.md)
 - [A suspended host served stale reads](suspended-host.md)
 - [A gateway's change feed stopped for good](gateway-feed-stopped.md)
+- [Controls on loaded the store more on machines with steal time](store-load-with-stalls.md)
 
 ## The gateway and connections
 
@@ -169,6 +181,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A deleted ledger was not rewritten](store-idle-damage.md)
 - [Known losses and outages of the store](store-limits-of-the-marks.md)
 - [Directories with bookings were ignored](store-unread-directories.md)
+- [A leader with steal time shed bookings that had time](stalled-leader-shed-bookings.md)
 
 ## Membership, hosts and live chains
 
@@ -208,6 +221,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [What a report of another history may change](reports-of-another-history.md)
 - [A resize that was not saved, or not yet restored](resize-was-not-saved.md)
 - [Resizes that left a tier without a running node](scale-in-kept-dead-nodes.md)
+- [Starting hosts miscounted a restore, or waited without a reason](hosts-that-waited-or-miscounted.md)
+- [A repeated restore overwrote replicas](repeated-restore-overwrote-replicas.md)
 
 ## Verdicts and reports
 
@@ -289,6 +304,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The load client guessed, or broke, at the edges of HTTP](load-client-protocol-errors.md)
 - [`--controls on` gave a service another load](same-load-behind-the-proxy.md)
 - [Redirects, logins and 401s counted as answered requests](step-counts-once.md)
+- [The load client repeated a write after a 302](write-repeated-after-302.md)
 
 ## The library's cache and clients
 
@@ -370,3 +386,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Slow downloads were cut, and stalled uploads blocked their connection](proxy-slow-readers.md)
 - [Upstream connections that failed healthy requests](proxy-upstream-connections.md)
 - [A CORS filter of other URLs turned sheds into 403](unmapped-cors-filter.md)
+- [A few requests with a long timeout steered their route's limit](long-timeouts-steered-the-limit.md)
+- [A private page's 5xx reached other addresses](private-read-shared-its-error.md)
+- [The proxy closed a connection whose body was unread](proxy-closed-before-the-body-was-read.md)
+- [Requests that a pool's gate cannot shed](shed-at-the-first-call.md)

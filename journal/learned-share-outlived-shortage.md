@@ -24,6 +24,16 @@ It also helps under a lasting quota, where the learned share is often too low. A
 The 110 stored incidents with a CPU limit lose 193,278 requests against 192,920, with the [falling limits](standing-loop-queue.md) and the other changes of that hour. Five of them now keep `shed_latency`, and none newly breaks it,
 but their late failures rise from 236,312 to 250,154.
 
+A model tester found a larger cost: two gateways with 0.08 cores each, at 16,000 requests/s for 6 s, in five seeds. Only a share without a time limit undoes it. The limit stays, since it saves more requests above than it costs here.
+
+| the share counts for | lost | late failures |
+|---|--:|--:|
+| The build before these changes | 303,774 | 64,269 |
+| As long as it lasts (one seed stays `degraded`) | 309,747 | 85,387 |
+| 1 s | 325,494 | 205,807 |
+| 500 ms | 323,360 | 274,803 |
+| 200 ms | 340,484 | 344,992 |
+
 **Real processes.** One gateway got 30,000 requests/s, and 0.05 cores for 2 s. In three alternating pairs on a busy host, the old build lost 70,130, 79,398 and 167,362 requests, and the new one 68,548, 61,810 and 69,894.
 The old one needed 1, 3 and 5 s to return to 100%, and the new one 1 s each time. The tester's own setup was not repeated.
 
