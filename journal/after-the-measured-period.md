@@ -115,19 +115,20 @@ The cost: if a generator host dies in those seconds, the finished run may get no
 
 ## On 24 hosts
 
-One pair of runs, before the overlap, with 1.5 cores of steal time on the mean node host:
+Before the overlap and the shedding in the drain; the pair had 1.5 cores of steal time on the mean node host:
 
 | seconds | tail | drain | read-back | check |
 |---|--:|--:|--:|--:|
 | Controls on | 0.4 | 1.0 | 1.3 | 7.6 |
 | Controls off | 5.1 | 2.6 | 1.5 | 8.3 |
+| Controls on, in a second cluster | 1.2 | 1.0 | 2.9 | 9.1 |
 
 What stands in the way of 10 s with controls off: the four attempts of the last measured request and the timeout of the tail's take 5 s, and a history is analysed by one thread, at about 400 ns for each of 9 million attempts.
 Two threads that each decode it and run half of the checks would save at most a third of that, by its profile. They were not built.
 
 ## Equal results
 
-`result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, `million-requests` (520 million attempts, now 125 CPU seconds), and the run with 400 faults.
+`result.json` and the timelines are byte for byte those of the previous checker for the stored runs of 0.1.0 to 0.5.0, `national-release` on and off, `million-requests` (about 430 million attempts, now 125 CPU seconds), and the run with 400 faults.
 The one exception came later and is deliberate: `seats_sold` of a run with populations and a tail, which no release has.
 
 **Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, two of `LoadGeneratorTest`, `EarlyEndIT.reportsTheFirstRunIfTheSecondCannotStart`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.
