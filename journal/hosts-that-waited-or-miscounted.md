@@ -24,6 +24,8 @@ A directory without replicas' files also counts as empty after `marisol restore 
 
 **Still open.** An empty host takes the shard ids of the first chain that it hears. Beside one foreign host it can thus make a tie, in which a real host exits. No data changes.
 
+A host also exits for another's unused directory only if it has read that host's report in time. On two cores one did not, and waited for the others, which had exited. The test now starts those two hosts first.
+
 **Cost.** The refusal for an unused directory takes 3 s longer, and ends every host that starts with it. The messages between hosts have changed, so all must run one build.
 
 **Tests.** `RestoreQuorumTest`, `ReportFilterTest`, `BackupIT.restoresOnSeveralHosts`, and in `OtherHistoriesIT`, `hostThatMissedARestoreMovesNoReplica`, `emptyReplacementWithARestoredShardJoinsAChainThatWasRestoredBefore` and `hostOfACopyOrOfAnotherChainChangesNoMembership`.

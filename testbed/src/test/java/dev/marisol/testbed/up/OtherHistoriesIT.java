@@ -38,7 +38,12 @@ class OtherHistoriesIT {
       // With only data/ put back, the later repairs.json would leave host 0's directory unused.
       chain.replaceDirectory("copy/0/data", "0/data");
       chain.getHost(0).runCommand(0, "restore");
-      chain.launchHosts(0, 1, 2, 3);
+      // A host that refuses replies for only 3 s more, so host 1 must already be polling.
+      for (int host : new int[] {1, 0}) {
+        chain.launchHosts(host);
+        chain.getProcess(host).waitForOutput("Waiting for the other hosts");
+      }
+      chain.launchHosts(2, 3);
       assertThat(chain.waitForRefusal(0)).contains("data/store-0-1 would not be served");
       assertThat(chain.waitForRefusal(1)).contains("data/store-0-1 would not be served");
       chain.stopHosts(1, 2, 3);
