@@ -132,3 +132,9 @@ Two threads that each decode it and run half of the checks would save at most a 
 The one exception came later and is deliberate: `seats_sold` of a run with populations and a tail, which no release has.
 
 **Tests.** `FinalStepsTest`, `FinalJourneySampleTest`, two cases of `LoadTailTest`, three of `PopulationTest`, two of `LoadGeneratorTest`, `EarlyEndIT.reportsTheFirstRunIfTheSecondCannotStart`, `KeyAccumulatorTest` and `ConcurrentRunsTest`.
+
+## The drain began before other hosts' riders had stopped
+
+A model tester stalled a load host's runner for 0.3 s at the end of a healthy run with long journeys. It read `degraded`, with 83 and 58 lost journeys and no lost request.
+A host without generators had begun to shed for the drain while that host's riders still ran, and they gave up. The drain now begins once every host has stopped its riders.
+That can add the wait for the last open attempts, about a second in a collapse, which the runs at full size did not have. The test is `RunSequenceTest.shedsNothingWhileTheRidersOfAnotherHostStillRun`.

@@ -26,6 +26,9 @@ A directory without replicas' files also counts as empty after `marisol restore 
 
 A host also exits for another's unused directory only if it has read that host's report in time. On two cores one did not, and waited for the others, which had exited. The test now starts those two hosts first.
 
+A model tester also let a copy win that was made before two hosts were added. Two hosts on it and an empty one are all of the three that it lists, so they serve, and the two real hosts then drop their marks for that chain.
+100 of 200 bookings were lost and sold again, as before these changes. No quorum of the copy's hosts can prevent that. What is left to try: a host with marks that the restored chain does not list exits, and gives nothing up. That was not attempted.
+
 **Cost.** The refusal for an unused directory takes 3 s longer, and ends every host that starts with it. The messages between hosts have changed, so all must run one build.
 
 **Tests.** `RestoreQuorumTest`, `ReportFilterTest`, `BackupIT.restoresOnSeveralHosts`, and in `OtherHistoriesIT`, `hostThatMissedARestoreMovesNoReplica`, `emptyReplacementWithARestoredShardJoinsAChainThatWasRestoredBefore` and `hostOfACopyOrOfAnotherChainChangesNoMembership`.

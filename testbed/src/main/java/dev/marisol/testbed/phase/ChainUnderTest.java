@@ -191,13 +191,17 @@ public final class ChainUnderTest implements SystemUnderTest {
   }
 
   /**
-   * Every rider has finished, so no caller waits for a request that is still queued or in a socket.
+   * Once every host's riders have finished, nobody waits for a request in a queue or in a socket.
    * The retries of refused requests fill the queues again, so these are expired until they stay
    * empty. A node applies its commands in order, so none waits for a saturated node.
    */
   private CompletableFuture<?> drainQueues() {
     autoscalers.forEach(Autoscaler::stop);
-    return CompletableFuture.allOf(nodes.shedRiderRequests(), nodes.expireQueues())
+    return context
+        .hosts()
+        .waitForHosts("stopped")
+        .thenCompose(
+            stopped -> CompletableFuture.allOf(nodes.shedRiderRequests(), nodes.expireQueues()))
         .thenCompose(done -> drain.waitUntilIdle("drain", nodes::expireQueues))
         .thenCompose(done -> nodes.speedUpStages())
         .thenCompose(done -> context.hosts().waitForHosts("drained"));

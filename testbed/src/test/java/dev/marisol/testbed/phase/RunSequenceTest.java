@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.FakeCluster;
+import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.ReplicaSamples;
 import dev.marisol.testbed.load.LoadCounts;
@@ -42,6 +44,7 @@ class RunSequenceTest {
   private long endCommandNanos;
   private long stopNanos;
   private long readBackNanos;
+  private HostGroup hosts = HostGroup.SINGLE_HOST;
 
   @Test
   void runsThePhasesInOrder() {
@@ -104,6 +107,24 @@ class RunSequenceTest {
   }
 
   @Test
+  void shedsNothingWhileTheRidersOfAnotherHostStillRun() {
+    hasGenerators = false;
+    List<NodeConditions> gatewayConditions = new ArrayList<>();
+    // The other host reaches the first barrier after the load's stop 2 s late.
+    hosts =
+        (key, value) ->
+            stopNanos == 0 || !gatewayConditions.isEmpty()
+                ? CompletableFuture.completedFuture(value)
+                : Futures.sleep(loop, SECONDS.toNanos(2))
+                    .thenRun(() -> gatewayConditions.add(cluster.getConditions(0)))
+                    .thenApply(added -> value);
+
+    runScenario("").join();
+
+    assertThat(gatewayConditions).containsExactly(NodeConditions.HEALTHY);
+  }
+
+  @Test
   void readsBackOnlyAfterTheQueuesHaveDrained() {
     runScenario("").join();
 
@@ -129,7 +150,7 @@ class RunSequenceTest {
     String topology =
         "topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}\n";
     Scenario scenario = ScenarioDocument.parse(topology + yaml, "test").resolve();
-    RunContext context = new RunContext(loop, new FakeLoad(), HostGroup.SINGLE_HOST, recorder);
+    RunContext context = new RunContext(loop, new FakeLoad(), hosts, recorder);
     RunSequence sequence =
         new RunSequence(scenario, ControlSet.ON, context, ProgressListener.SILENT);
     reportSamples();
