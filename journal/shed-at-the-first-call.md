@@ -37,3 +37,5 @@ On a real service with a second pool, the critical route kept 274 of 275 in one 
 **Not improved.** Beside a background gRPC method with a call and a query, a critical method had 743 to 954 answers of 963 in seven runs, and 814 to 963 in four before these changes, on two cores of a busy machine. The cause is not traced.
 
 **Tests.** `GatedDataSourceTest.requestThatQueriesAfterACallIsShedAtThatCall` and `UnsheddableRouteTest`. Its demand of no critical loss at all is still expected to fail.
+
+On idle cores, the gRPC service's critical method got 959, 963 and 962 of 963 answers, and 963, 962 and 963 with the library of 995dd3a3, in turn. So its losses above come with a shortage of CPU, and are no regression there.
